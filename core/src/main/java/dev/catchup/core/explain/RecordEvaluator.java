@@ -11,6 +11,7 @@ import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.spi.Positions;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +36,8 @@ public record RecordEvaluator(SourceRecord record, Verdict verdict) {
       return ViewAnswer.createMissing(finding, group.firstKey());
     }
     // For an undecidable key, the source agent knows the cause.
-    if (gap != null && gap.status() != GapStatus.UNDECIDABLE) {
-      return evaluateUncommittedGap(gap);
+    if (inspection != null && gap != null && gap.status() != GapStatus.UNDECIDABLE) {
+      return evaluateUncommittedGap(gap, inspection.lagMillis());
     }
     if (!verdict.canProveKeys()) {
       return ViewAnswer.createUnknown(verdict);
@@ -55,13 +56,14 @@ public record RecordEvaluator(SourceRecord record, Verdict verdict) {
         .findFirst();
   }
 
-  private ViewAnswer evaluateUncommittedGap(GapGroup gap) {
+  private ViewAnswer evaluateUncommittedGap(GapGroup gap, long lagMillis) {
     boolean isMissedWrite = gap.validUntil() != Positions.NONE;
     if (isMissedWrite
         && !mayBeInFinding(gap.fromPosition())
+        && !coversPosition(verdict.unconfirmedGaps().stream(), gap.fromPosition())
         && gap.status() == GapStatus.UNCONFIRMED
         && gap.ageMillis() <= GapSummary.GRACE_MILLIS) {
-      return ViewAnswer.createBehind(gap.ageMillis());
+      return ViewAnswer.createBehind(Math.max(lagMillis, gap.ageMillis()));
     }
     Problem problem =
         gap.status() == GapStatus.OVERDUE
@@ -100,9 +102,12 @@ public record RecordEvaluator(SourceRecord record, Verdict verdict) {
 
   /** A new gap table does not know the keys of an open finding. */
   private boolean mayBeInFinding(long position) {
-    return verdict.listConfirmedLosses().stream()
-        .map(Finding::group)
-        .anyMatch(group -> group.fromPosition() <= position && position <= group.toPosition());
+    return coversPosition(verdict.listConfirmedLosses().stream().map(Finding::group), position);
+  }
+
+  private static boolean coversPosition(Stream<GapGroup> groups, long position) {
+    return groups.anyMatch(
+        group -> group.fromPosition() <= position && position <= group.toPosition());
   }
 
   /** Evaluates a position at which no key is known. */

@@ -10,7 +10,9 @@ import dev.catchup.core.explain.RecordKey;
 import dev.catchup.core.explain.RecordState;
 import dev.catchup.core.explain.SourceRecord;
 import dev.catchup.core.explain.SourceState;
+import dev.catchup.core.explain.ViewAnswer;
 import dev.catchup.core.report.GapGroup;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,13 +29,36 @@ class ExplainedGapTest {
     assertThat(explainGapAt(53, isListed)).isEqualTo(Status.LAGGING);
   }
 
+  @Test
+  void statesTheAgeOfThePendingWriteAsTheLagOfAYoungGap() {
+    monitor.commitResult(buildResult(1, 1, createGroup(0, 50, 50, false, 0)));
+
+    ViewAnswer answer = evaluateGapAt(50, true, 56_000);
+
+    assertThat(answer.status()).isEqualTo(Status.LAGGING);
+    assertThat(answer.lagMillis()).isEqualTo(56_000);
+  }
+
+  @Test
+  void callsNoGapLateThatANewTableFoundAtFirst() {
+    monitor.commitResult(
+        buildResult(1, 1, createGroup(0, 50, 50, false, 0)).withResolvedInitialGaps(false));
+
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.UNKNOWN);
+    assertThat(explainGapAt(50, true)).isEqualTo(Status.UNKNOWN);
+  }
+
   private Status explainGapAt(long position, boolean isListed) {
+    return evaluateGapAt(position, isListed, 0).status();
+  }
+
+  private ViewAnswer evaluateGapAt(long position, boolean isListed, long lagMillis) {
     GapGroup gap = createGroup(0, position, position, false, 0);
     RecordKey key = new RecordKey(gap.firstKey().id(), null);
     SourceRecord record =
         new SourceRecord(0, "history-1", key, position, position, SourceState.LIVE);
     return new RecordEvaluator(record, monitor.getVerdict())
-        .evaluateRecord(new KeyInspection(RecordState.BEHIND, 0, isListed ? gap : null, null))
-        .status();
+        .evaluateRecord(
+            new KeyInspection(RecordState.BEHIND, lagMillis, isListed ? gap : null, null));
   }
 }
