@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,7 @@ class SourceSnapshotTest extends PipelineTestBase {
     assertFindingsContinue(findings);
     cluster.close();
     cluster.startNodes();
+    waitForAllSourceAgents();
     cluster.waitForStatus(VIEW, "MISSING");
     advanceWatermark();
     assertFindingsContinue(findings);
@@ -167,6 +169,15 @@ class SourceSnapshotTest extends PipelineTestBase {
       cluster.startAgent(name);
     }
     cluster.waitForVerdict(VIEW, verdict -> verdict.at("/source/position").asLong(0) >= head);
+  }
+
+  /** A verdict shows only that the agent in use has its snapshot, not that its peer has. */
+  private void waitForAllSourceAgents() {
+    TestCluster.awaitMinute()
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(
+            () -> cluster.fetchJson("nodes").path("degraded_shards"),
+            shards -> shards.isArray() && shards.isEmpty());
   }
 
   private void resumeSink() throws Exception {
