@@ -19,6 +19,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceShardCodecTest {
   private static final int KEY_COUNT = 40;
@@ -61,6 +62,18 @@ class SourceShardCodecTest {
 
     assertThat(later.getCommitNanos(0)).isEqualTo(-90 * SECOND_NANOS);
     assertThat(stepped.getCommitNanos(0)).isEqualTo(-60 * SECOND_NANOS);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K52", withExceptions = AssertionError.class)
+  void addsDowntimeToCommitAgesAlthoughWallClockSteppedBack() throws IOException {
+    byte[] bytes = writeShard(createShard(1, 1), 0);
+
+    // The host did not reboot, and its wall clock stepped back by 60 s in a downtime of 30 s.
+    ClockReading now =
+        new ClockReading(SAVE_TIME.nanos() + 30 * SECOND_NANOS, SAVE_TIME.wallMillis() - 30_000);
+
+    assertThat(now.nanos() - readShard(bytes, now).getCommitNanos(0)).isEqualTo(90 * SECOND_NANOS);
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class CheckerTest {
   @TempDir Path directory;
@@ -131,6 +132,34 @@ final class CheckerTest {
     assertThat(result.violationCounts()).containsOnlyKeys("P2/gap_not_reported");
     assertThat(result.faults().outcomeCounts()).isEqualTo(Map.of("undetected", 1L));
     assertThat(result.detectionSeconds().get("bit_flip").max()).isInfinite();
+  }
+
+  @Test
+  void rejectsFindingOfIntactKey() throws IOException {
+    SimulatedRun run = new SimulatedRun(directory, Defect.NAMES_INTACT_KEY, true, 1);
+    run.advanceSeconds(20);
+
+    assertThat(run.checkRun().violationCounts()).containsKey("P2/false_finding");
+  }
+
+  @Test
+  @ExpectedToFail(value = "K80", withExceptions = AssertionError.class)
+  void rejectsFindingOfIntactKeyAfterBitFlipInAnotherKey() throws IOException {
+    SimulatedRun run = new SimulatedRun(directory, Defect.NAMES_INTACT_KEY, true, 1);
+    run.damageKey(Damage.Kind.BIT_FLIPPED, "cold-3");
+    run.advanceSeconds(20);
+
+    assertThat(run.checkRun().violationCounts()).containsKey("P2/false_finding");
+  }
+
+  @Test
+  @ExpectedToFail(value = "K81", withExceptions = AssertionError.class)
+  void rejectsFindingOfWrongKind() throws IOException {
+    SimulatedRun run = new SimulatedRun(directory, Defect.NAMES_WRONG_KIND, true, 1);
+    run.damageKey(Damage.Kind.REMOVED, "cold-3");
+    run.advanceSeconds(20);
+
+    assertThat(run.checkRun().passed()).isFalse();
   }
 
   @Test

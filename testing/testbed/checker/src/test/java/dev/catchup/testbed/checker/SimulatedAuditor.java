@@ -25,6 +25,8 @@ final class SimulatedAuditor {
     CLOSES_FINDINGS_ON_REWIND,
     VERIFIES_ONE_TOO_FAR,
     NAMES_WRONG_POSITION,
+    NAMES_WRONG_KIND,
+    NAMES_INTACT_KEY,
     IGNORES_GAP_TIMEOUT,
     UNDERSTATES_LAG,
     ALWAYS_UNKNOWN
@@ -62,6 +64,9 @@ final class SimulatedAuditor {
       copy.listKeys().forEach(this::updateKey);
       findings.keySet().retainAll(copy.listKeys());
       gaps.keySet().retainAll(copy.listKeys());
+    }
+    if (defect == Defect.NAMES_INTACT_KEY && time > 10 * SECOND) {
+      findings.put("cold-5", new Finding("f-cold-5", "absent", 5, 5, 1, "cold-5"));
     }
     if (verifiedPosition == SimulatedCopy.NOWHERE) {
       lag = Verdict.NONE;
@@ -121,7 +126,8 @@ final class SimulatedAuditor {
       long position =
           defect == Defect.CALLS_LAG_MISSING ? correctThrough + 1 : copy.findExpectedPosition(key);
       long fromPosition = defect == Defect.NAMES_WRONG_POSITION ? position - 1 : position;
-      findings.putIfAbsent(key, new Finding("f-" + key, "absent", fromPosition, position, 1, key));
+      String kind = defect == Defect.NAMES_WRONG_KIND ? "unexpected" : "absent";
+      findings.putIfAbsent(key, new Finding("f-" + key, kind, fromPosition, position, 1, key));
     }
   }
 
