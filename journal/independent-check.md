@@ -3,7 +3,7 @@
 A model-run check that used only the stated promises, the README, `docs/` and `examples/`: neither the implementation
 nor the testbed's checker. The harness is [`independent-check/`](../testing/independent-check/README.md).
 
-The [latest runs](#results-with-the-gap-table) are too few for a whole pass, and [later ones](#the-causes) followed. **The last whole check, at `e402dbd`, before the gap table, was not clean.** Defects 16 and 17 did not recur. Of 13 runs, six passed, four met a
+[K83](bugs/K83.md) has the latest runs. The [first with the gap table](#results-with-the-gap-table) are too few for a whole pass, and [later ones](#the-causes) followed. **The last whole check, at `e402dbd`, before the gap table, was not clean.** Defects 16 and 17 did not recur. Of 13 runs, six passed, four met a
 documented limit that falls short of P2 or P4, and three had [violations](#results-at-e402dbd): the open
 [defects 18 to 20](#defects-found), and a probable error of the checker. None broke P1 or P3's rules for verdicts, or had a false
 finding. The later change to Raft's start (`ac42da5`) is not covered, and the runs on several machines were not repeated.
@@ -16,7 +16,7 @@ finding. The later change to Raft's start (`ac42da5`) is not covered, and the ru
 | P2 | A gap is in a finding after 60 s on P2's clock. A finding names a key that had a gap, at one of that key's positions. So lag, replays and repeated values are never findings. Without a watermark, lag is `record_overdue` only once the verified position has stood still for `gap_timeout`, and is not `LAGGING` after 60 s of that |
 | P3 | A verdict other than `UNKNOWN` has a position, a time and an age of at most 10 s. The position covers every write acknowledged before that age, within 0.1 s. After 10.5 s of a broken link the status is `UNKNOWN`, with a reason and its age. No view-shard is omitted |
 | P4 | Once any monitor has listed a key, every later status, list and complete export has it until its repair, or says `no_quorum`. A monitor without a majority says nothing else |
-| Findings | An ID names one finding, and an acknowledgement stays, unless all monitors lose their disks. A finding closes within 15 s of its repair, on P2's clock |
+| Findings | An ID names one finding, and an acknowledgement stays, unless all monitors lose their disks. A finding closes within 15 s of its repair, on P2's clock. A row that the copy has not changed is repaired only while it is the latest version |
 | Statuses | `CAUGHT_UP` is within `max_lag` + 1 s. Neither it nor `LAGGING` hides a gap of 6 s. `MISSING` has a finding. Repaired copies end as `CAUGHT_UP` on every monitor |
 | `explain` | The source state was true within its age. A wrong record is not `CAUGHT_UP`, a lost one not `behind`, and an intact one not `MISSING`. No healthy answer rests on expired evidence |
 | `wait` | It succeeds only on current evidence that verifies the position |
