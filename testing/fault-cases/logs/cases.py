@@ -13,6 +13,13 @@ def build_event(row, operation="c", lsn=None):
     return {"before": None, "after": row, "source": {"lsn": lsn or row["id"]}, "op": operation}
 
 
+def restart_nodes(case, *names, loses_disk=False):
+    case.stop_nodes(*names)
+    for name in (names if loses_disk else ()):
+        shutil.rmtree(next(case.directory.glob(f"data/**/{name}")))
+    case.start_nodes(*names)
+
+
 def use_one_source_agent(case):
     case.source_agents, case.initial_nodes = ["source-0"], ["monitor", "source-0", "agent"]
 
@@ -21,6 +28,35 @@ def truncate_table(case, lsn):
     case.produce_records([(None, build_event(None, "t", lsn))], partition=0)
     case.copy.execute_sql("TRUNCATE items")
     case.commit_offsets()
+
+
+@register_case(control={"has_writes": False}, moved_delete_source_restart={"has_writes": False, "restarts_source": True},
+               moved_delete_defaults={"retention_seconds": 300, "gap_timeout": "45s"})
+def check_moved_delete_busy_partition(case, has_writes=True, restarts_source=False, retention_seconds=45, gap_timeout="10s"):
+    """logs-4: a key is deleted through partition 1 while partition 0 gets writes. The copy agent later loses its disk. The copy is intact."""
+    case.create_topic(2)
+    case.create_sink()
+    case.replicate_rows(build_rows(1, 100), partition=0)
+    case.replicate_rows(build_rows(101, 110), partition=1)
+    case.source_agents, case.initial_nodes = ["source-0"], []
+    case.audit_sink()
+    # As with the defaults, history_retention must be well above gap_timeout; retention_seconds=20 does not show the bug.
+    case.config["audit"] = {"history_retention": f"{retention_seconds}s"}
+    use_one_source_agent(case)
+    case.audit_sink(gap_timeout=gap_timeout)
+    case.assert_baseline()
+    for second in range(retention_seconds + 22):
+        if second == 12:
+            case.replicate_rows({1: None}, partition=1)
+        if has_writes:
+            case.replicate_rows(build_rows(50, 50, f"version {second}"), partition=0)
+        sleep_seconds(1)
+    case.assert_intact()
+    if restarts_source:
+        restart_nodes(case, "source-0")
+        sleep_seconds(retention_seconds + 10)
+    restart_nodes(case, "agent", loses_disk=True)
+    case.assert_intact()
 
 
 @register_case(control={"truncates": False})
