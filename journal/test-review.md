@@ -18,6 +18,9 @@ the restored rules.
 | `FindingChecker`: a keyless finding of one record gains no keys | 735781 | Justified for an orphan. It also exempted an overflow of one record. **Narrowed;** no seed fails |
 | A stall is `record_overdue`; a removed, superseded tombstone is undecidable; a finding follows its key; an unchanged record proves no repair | | Justified by the semantics. The first three each have an opposite check |
 
+With these rules, all 17 mutations are detected. Six of the seeds below 26,500 fail: 4192, 18695 and 20480 (the symptom of simulation-8),
+11215 (K35), 21019 (simulation-5) and 10801 ([simulation-9](bugs/simulation-9.md)). The last two also fail without the restored rules.
+
 ## Other tests
 
 | Test | Verdict |

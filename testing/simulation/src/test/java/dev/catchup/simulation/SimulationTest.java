@@ -191,6 +191,12 @@ class SimulationTest {
   }
 
   @Test
+  @ExpectedToFail(value = "simulation-9", withExceptions = AssertionError.class)
+  void countsKeysOfRestoredGroupInNewHistory() {
+    Simulation.runSeed(10801, null);
+  }
+
+  @Test
   void repeatsTheTraceOfASeed() {
     for (long seed = 0; seed < 20; seed++) {
       assertThat(recordTrace(seed))
