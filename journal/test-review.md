@@ -1,7 +1,7 @@
 # Review of changed tests, proofs and promises
 
 A model-run review by a model that wrote none of the changes. It asks whether each check is as strict as at `73584b5f`, or follows from
-the semantics. It covers the simulation since that commit, and other tests since `5a2519bf`, where an earlier review ended. Each disputed
+the semantics. It covers the simulation since that commit, and other tests since `5a2519bf`, where an earlier review ended, through `a7155bdb`. Each disputed
 seed was traced with the checkers of `018190fd`. Everything outside the simulation was reviewed by reading only. No other model has checked
 the restored rules.
 
@@ -32,6 +32,10 @@ With these rules, all 17 mutations are detected. Six of the seeds below 26,500 f
 | `GroundTruthTest`, `Gap` | Stricter. No finding may name a removed, superseded tombstone without a fault |
 | `DefaultSettingsTest` | As strict. It waits for the watermark below which the deletion is a gap |
 | `ServerEventVerdictTest.reportsRowOfShardThatTheSourceLacks` | Justified, and newer than `73584b5f`. It expects a mismatch instead of a finding, since `source.shards` may be outdated (connectors-2) |
+| Independent check: stalls and removed tombstones (`59e2272f`) | Justified, and each needs proof from the record. `healthy_in_stall` is new. It can report simulation-8 |
+| Independent check: closing time (`0bfc0701`) | Justified. The clock pauses only while the row is unchanged and not the latest version, which proves no repair |
+| Recorded load: `record_overdue` (`3043528d`) | Justified, for a stall of `gap_timeout` without a watermark. It has a falsification |
+| `SourceSnapshotTest` (`f1f9e5fe`) | As strict. The wait ends the race that [an earlier review](checker-changes.md) noted |
 | The other changed tests and fault cases | Fixtures, extracted helpers, or a removed `@ExpectedToFail`. No assertion is weaker |
 
 ## Bugs called impossible, or no bug
@@ -44,6 +48,7 @@ With these rules, all 17 mutations are detected. Six of the seeds below 26,500 f
 | K40 | **Open.** The proof rests on a choice of format: a finding stores only its first key |
 | K6, K22, K27, K28, K33 (Lucene), K34, K37, K47, K50, K54, K95, core-14 | The proofs hold. K6's holds only for a reader of files |
 | K12, K32, K46, K86, K88, K89, K90, K91, K93, K97 | No wrong answer, and each is a stated limit. K91 still falls short of the intended scale |
+| record-16 | Holds for the three violations that were examined; the 128 of seed 3100 did not recur. The rule is unchanged |
 
 ## Documents since `13c9ece9`
 
@@ -54,5 +59,6 @@ With these rules, all 17 mutations are detected. Six of the seeds below 26,500 f
 | `connectors/opensearch.md` | An agent without a checkpoint closes the finding of an absent replica | Breaks P4; engines-3 is open |
 | `monitors.md` | After a restore under another name, a repaired finding can stay open | operations-1 is open |
 | `connectors/kafka.md` | A TOAST value comes from the partition, no longer the topic | engines-9 is open |
+| `connectors/postgresql.md` | A changed or extra row of an idle shard below the snapshot is `UNKNOWN` | As at `73584b5f`; snapshot-1 is open |
 | `connectors/lucene.md` | Several flipped bits can name an intact document | K33 is open |
 | `monitors.md` | Findings stay `gap_unconfirmed` while a monitor and most witnesses are down | The recorded cost of K16. It delays P2 although a quorum is reachable, which the fifth exception does not cover |
