@@ -14,6 +14,7 @@ document_ids=$(catchup findings export --view search | jq --slurp --raw-output '
 # Arguments: a statement that reads `exported`, whose row_id is null unless document_id is the text of a bigint.
 run_statement() {
   psql -XAtq -v ON_ERROR_STOP=1 "$database" <<<"SET row_security = off; SET client_encoding = UTF8;
+    SET datestyle = ISO; SET extra_float_digits = 3;
     WITH exported AS (
       SELECT document_id, CASE WHEN document_id !~ '^(0|-?[1-9][0-9]*)$' THEN NULL
         WHEN document_id::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 THEN document_id::bigint END AS row_id
@@ -30,5 +31,10 @@ if [[ -n $actions ]]; then
     jq '.items[].delete | select(.error) | error("cannot delete \(._id): \(.error.reason)")'
 fi
 
-# An update that changes nothing still makes Debezium send the whole row.
-run_statement 'UPDATE orders SET amount = amount WHERE id IN (SELECT row_id FROM exported)'
+# An update that changes nothing still makes Debezium send the row, but with a placeholder for each TOAST
+# value that it does not write. Converting a value to text and back writes it; "SET note = note" does not.
+assignments=$(run_statement "SELECT string_agg(
+    format('%1\$I = CASE WHEN num_nulls(%1\$I) = 0 THEN concat(%1\$I)::%2\$s END', attname, format_type(atttypid, atttypmod)), ',')
+  FROM pg_attribute WHERE attrelid = 'orders'::regclass AND NOT attisdropped AND attgenerated = ''
+    AND (attstorage <> 'p' OR attname = 'amount')")
+run_statement "UPDATE orders SET $assignments WHERE id IN (SELECT row_id FROM exported)"

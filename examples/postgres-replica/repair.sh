@@ -11,6 +11,9 @@ ids=$(catchup findings export --view subscriber | jq --slurp --raw-output 'map(.
 # COPY cannot return a row to a table that inherits from orders, so such rows are excluded.
 selection="id IN (SELECT json_array_elements_text(convert_from(decode('$ids', 'base64'), 'UTF8')::json)::bigint)
   AND tableoid IN (SELECT 'orders'::regclass UNION SELECT relid FROM pg_partition_tree('orders'))"
+# COPY FROM takes no generated column; the subscriber computes those.
+copied_columns=$(psql -XAt -v ON_ERROR_STOP=1 "$1" <<<"SELECT string_agg(quote_ident(attname), ',' ORDER BY attnum)
+  FROM pg_attribute WHERE attrelid = 'orders'::regclass AND attnum > 0 AND NOT attisdropped AND attgenerated = ''")
 
 {
   # As in the subscription's worker, foreign-key actions and ordinary triggers do not run.
@@ -18,7 +21,7 @@ selection="id IN (SELECT json_array_elements_text(convert_from(decode('$ids', 'b
   echo "DELETE FROM orders WHERE $selection;"
   echo 'COPY orders FROM STDIN (HEADER MATCH);'
   psql -Xq -v ON_ERROR_STOP=1 "$1" <<<"SET row_security = off; SET datestyle = ISO;
-    COPY (SELECT * FROM orders WHERE $selection) TO STDOUT (HEADER)"
+    COPY (SELECT $copied_columns FROM orders WHERE $selection) TO STDOUT (HEADER)"
   # This is not reached if the primary fails, so the transaction is rolled back.
   printf '%s\n' '\.' 'COMMIT;'
 } | psql -Xq -v ON_ERROR_STOP=1 -c BEGIN -f - "$2"

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
@@ -141,6 +142,58 @@ class RepairScriptTest extends SinkTestBase {
 
     assertThat(postgres.queryText("SELECT string_agg(p::text, '') FROM subscriber.part p"))
         .isEqualTo("(1,5)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"docs/runbook.md", "examples/postgres-replica/repair.sh"})
+  void replacesRowsWithGeneratedColumns(String path) throws Exception {
+    for (String schema : List.of("shard_0", "subscriber")) {
+      postgres.executeSql(
+          """
+          CREATE TABLE %1$s.orders (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, dropped int,
+            "Net, $amount" int, doubled int GENERATED ALWAYS AS ("Net, $amount" * 2) STORED);
+          ALTER TABLE %1$s.orders DROP dropped
+          """
+              .formatted(schema));
+    }
+    postgres.executeSql("INSERT INTO shard_0.orders OVERRIDING SYSTEM VALUE VALUES (2, 5)");
+    writeExport(2);
+
+    repairSubscriber(path);
+
+    assertThat(postgres.queryText("SELECT o::text FROM subscriber.orders o")).isEqualTo("(2,5,10)");
+  }
+
+  @Test
+  void resendsToastValues() throws Exception {
+    postgres.executeSql(
+        "CREATE TABLE shard_0.orders (id bigint PRIMARY KEY, amount int, note text, tags text[],"
+            + " doubled int GENERATED ALWAYS AS (amount * 2) STORED, serial int GENERATED ALWAYS AS IDENTITY)",
+        "ALTER TABLE shard_0.orders ALTER note SET STORAGE EXTERNAL, ALTER tags SET STORAGE EXTERNAL",
+        "INSERT INTO shard_0.orders VALUES (1, 5, repeat('n', 9000), ARRAY[repeat('t', 9000)])",
+        "CREATE PUBLICATION repair FOR TABLE shard_0.orders",
+        "SELECT pg_create_logical_replication_slot('repair', 'pgoutput')");
+    try {
+      String expectedRow = postgres.queryText("SELECT o::text FROM shard_0.orders o");
+      writeExport(1);
+
+      runScript(
+          Files.readString(PROJECT_DIRECTORY.resolve("examples/postgres-opensearch/repair.sh")),
+          formatConnection("shard_0"),
+          SEARCH.getUrl() + "/" + index);
+
+      assertThat(
+              postgres.queryText(
+                  """
+                  SELECT string_agg(encode(data, 'escape'), '') FROM pg_logical_slot_peek_binary_changes(
+                    'repair', NULL, NULL, 'proto_version', '1', 'publication_names', 'repair')
+                  """))
+          .containsPattern("n{9000}")
+          .containsPattern("t{9000}");
+      assertThat(postgres.queryText("SELECT o::text FROM shard_0.orders o")).isEqualTo(expectedRow);
+    } finally {
+      postgres.executeSql("SELECT pg_drop_replication_slot('repair')", "DROP PUBLICATION repair");
+    }
   }
 
   private void repairSubscriber(String path) throws Exception {
