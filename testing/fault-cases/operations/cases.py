@@ -314,25 +314,31 @@ def check_renamed_column(case, column="heading", has_index=True):
             case.copy.execute_sql(build_insert(first_key, last_key))
         case.commit_offsets()
 
-    def audit_column(name):
+    def audit_field(attributes):
         case.audit_topic(case.build_index_config() if has_index else case.copy.build_store_config(), {"format": "debezium"},
-                         gap_timeout="15s", projection={"fields": {"title": {"type": "string", "from": name}}})
+                         gap_timeout="15s", projection={"fields": {"title": {"type": "string", **attributes}}})
     case.create_databases(TITLE_TABLE)
     case.start_debezium()
     if has_index:
         case.create_index()
     write_rows(1, 100)
-    audit_column("title")
+    audit_field({"from": "title"})
     case.assert_baseline()
     if column != "title":
         case.source.execute_sql(f"ALTER TABLE items RENAME title TO {column}")
     write_rows(101, 110)
     sleep_seconds(20)
     case.observations.append(f"before the change of `from`: {case.describe_verdicts()}")
-    audit_column(column)
+    audit_field({"from": column})
     sleep_seconds(10)
     write_rows(111, 120)
-    case.assert_caught_up(after_repair=True)
+    if column != "title":
+        sleep_seconds(20)
+        case.observations.append(f"with only the new name: {case.describe_verdicts()}")
+        audit_field({"expression": f"has(doc.{column}) ? doc.{column} : doc.title"})
+    case.assert_caught_up()
+    if findings := case.query_api("findings?state=closed")["findings"]:
+        raise VerdictError(f"expected no finding at any step, got {len(findings)}")
 
 
 @register_case(control={"has_finding": False}, finding_hides_loss_no_restart_control={"restarts_agent": False},

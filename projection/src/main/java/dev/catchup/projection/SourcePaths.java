@@ -1,9 +1,13 @@
 package dev.catchup.projection;
 
+import dev.catchup.spi.SourceSchema;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** The paths that a projection reads in source documents, and the checks that they exist. */
@@ -21,6 +25,7 @@ public final class SourcePaths {
   }
 
   private final List<SourcePath> paths = new ArrayList<>();
+  private final Set<String> optionalPaths = new HashSet<>();
   private final List<String> ignoredFields;
   private final List<SourcePath> selectingPaths;
   private final boolean selectsByAnyMember;
@@ -55,6 +60,9 @@ public final class SourcePaths {
             .forEach(
                 name -> paths.add(new SourcePath("field '" + field.name() + "'", name, false, "")));
         continue;
+      }
+      if (field.isOptional()) {
+        optionalPaths.add(projection.getSourcePath(field));
       }
       paths.add(
           new SourcePath(
@@ -97,6 +105,45 @@ public final class SourcePaths {
                 ("%s reads '%s', which is not a column that the source delivers; correct the name,"
                         + " or remove joined and generated fields from the projection")
                     .formatted(path.subject(), path.path()));
+  }
+
+  /**
+   * Describes a path whose column may have another name in some records of a log. Those records
+   * would be projected without the value, and differ from an intact copy.
+   */
+  public Optional<String> findRenamedColumn(SourceSchema schema) {
+    Map<String, List<String>> otherNamesByColumn = new TreeMap<>();
+    for (SourceSchema.Member member : schema.members()) {
+      for (String name : member.alternativeNames()) {
+        // An optional field for each of the two declares them to be different columns.
+        if (!optionalPaths.containsAll(List.of(name, member.name()))) {
+          otherNamesByColumn.computeIfAbsent(name, _ -> new ArrayList<>()).add(member.name());
+        }
+      }
+    }
+    for (Map.Entry<String, List<String>> column : otherNamesByColumn.entrySet()) {
+      List<String> otherNames = column.getValue();
+      for (SourcePath path : paths) {
+        if (path.startsWithMember(column.getKey())
+            && otherNames.stream().noneMatch(name -> isReadBy(path.subject(), name))) {
+          return Optional.of(
+              ("%s reads the column '%s', but some events have %s instead; after a rename, read both"
+                      + " with the expression \"has(doc.%2$s) ? doc.%2$s : doc.%4$s\"; after a drop, list"
+                      + " the dropped column in the source's excluded_columns")
+                  .formatted(
+                      path.subject(),
+                      column.getKey(),
+                      otherNames,
+                      otherNames.size() == 1 ? otherNames.getFirst() : "OTHER_NAME"));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isReadBy(String subject, String memberName) {
+    return paths.stream()
+        .anyMatch(path -> path.subject().equals(subject) && path.startsWithMember(memberName));
   }
 
   /**

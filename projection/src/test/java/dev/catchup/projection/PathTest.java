@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.RowFields;
+import dev.catchup.spi.SourceSchema;
+import dev.catchup.spi.SourceSchema.Member;
+import dev.catchup.spi.SourceSchema.Presence;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +86,22 @@ class PathTest {
   }
 
   @Test
+  void namesRenamedColumnUnlessItsReaderReadsBothNames() {
+    assertThat(findRenamedColumn(createProjection("f", "a.x"))).isPresent();
+    assertThat(findRenamedColumn(createProjection("f", "b"))).isPresent();
+    assertThat(findRenamedColumn(new Projection("has(doc.a)", null, List.of()))).isPresent();
+    String filter = "has(doc.b) ? doc.b : doc.a";
+    assertThat(
+            findRenamedColumn(
+                new Projection(filter, null, List.of(new FieldDeclaration("a", STRING)))))
+        .isPresent();
+
+    assertThat(findRenamedColumn(new Projection(filter, null, List.of()))).isEmpty();
+    assertThat(findRenamedColumn(createProjection("f", "other"))).isEmpty();
+    assertThat(findRenamedColumn(Projection.WHOLE_DOCUMENT)).isEmpty();
+  }
+
+  @Test
   void namesRequiredPathThatNoRecordHas() {
     assertThat(findUnresolvedPath(DOCUMENT)).isEmpty();
     assertThat(findUnresolvedPath(DOCUMENT.replace("'name'", "'id'"), DOCUMENT)).isEmpty();
@@ -135,6 +154,15 @@ class PathTest {
     }
     Map<String, Boolean> usage = projector.drainPathUsage();
     return new SourcePaths(ACL_ROWS).findUnresolvedPath(path -> !usage.getOrDefault(path, true));
+  }
+
+  private static Optional<String> findRenamedColumn(Projection projection) {
+    List<Member> members =
+        List.of(
+            new Member("a", "", false, Presence.REMOVED, List.of("b")),
+            new Member("b", "", false, Presence.ADDED, List.of("a")));
+    return new SourcePaths(projection)
+        .findRenamedColumn(new SourceSchema("", 0, members, List.of(), ""));
   }
 
   private static byte[] encodeJson(String singleQuotedJson) {

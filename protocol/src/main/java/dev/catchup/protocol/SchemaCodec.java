@@ -37,7 +37,8 @@ public final class SchemaCodec {
           .setType(member.type())
           .setHasInitialValue(member.hasInitialValue())
           .setIsAdded(member.presence() == Presence.ADDED)
-          .setIsRemoved(member.presence() == Presence.REMOVED);
+          .setIsRemoved(member.presence() == Presence.REMOVED)
+          .addAllAlternativeNames(member.alternativeNames());
     }
     return message.build();
   }
@@ -53,7 +54,8 @@ public final class SchemaCodec {
                         member.getName(),
                         member.getType(),
                         member.getHasInitialValue(),
-                        decodePresence(member)))
+                        decodePresence(member),
+                        member.getAlternativeNamesList()))
             .toList(),
         message.getKeyNamesList(),
         message.getInitialValues());

@@ -35,8 +35,23 @@ public record SourceSchema(
    *
    * @param type as in SQL, such as {@code character(6)}; empty if it is not known
    * @param hasInitialValue whether {@code initialValues} has this member
+   * @param alternativeNames the names that it may have in a log's records from before or after a
+   *     rename
    */
-  public record Member(String name, String type, boolean hasInitialValue, Presence presence) {
+  public record Member(
+      String name,
+      String type,
+      boolean hasInitialValue,
+      Presence presence,
+      List<String> alternativeNames) {
+    public Member {
+      alternativeNames = List.copyOf(alternativeNames);
+    }
+
+    public Member(String name, String type, boolean hasInitialValue, Presence presence) {
+      this(name, type, hasInitialValue, presence, List.of());
+    }
+
     public Member(String name, String type, boolean hasInitialValue) {
       this(name, type, hasInitialValue, Presence.ALWAYS);
     }

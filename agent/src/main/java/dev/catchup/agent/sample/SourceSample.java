@@ -86,10 +86,15 @@ final class SourceSample implements SourceSink {
     return isAtHead && !hasOmittedRecords;
   }
 
-  /** Describes a path of the projection that no sampled record has. Call it once. */
+  /**
+   * Describes a path of the projection that no sampled record has, or that was renamed. Call it
+   * once.
+   */
   Optional<String> findUnresolvedPath() {
     Map<String, Boolean> usage = projector.drainPathUsage();
-    return paths.findUnresolvedPath(path -> !usage.getOrDefault(path, true));
+    return paths
+        .findUnresolvedPath(path -> !usage.getOrDefault(path, true))
+        .or(() -> findSchema().flatMap(paths::findRenamedColumn));
   }
 
   Optional<SourceSchema> findSchema() {

@@ -29,9 +29,15 @@ final class ShardSchema {
     statement = new Statement(newSchema, SchemaCodec.computeFingerprint(newSchema));
   }
 
-  /** Describes a path that the source's schema lacks. */
+  /** Describes a path that the source's schema lacks, in all records or since a rename. */
   Optional<String> findUnknownColumn(SourcePaths paths) {
-    return Optional.ofNullable(memberNames).flatMap(paths::findUnknownColumn);
+    return Optional.ofNullable(memberNames)
+        .flatMap(paths::findUnknownColumn)
+        .or(
+            () ->
+                Optional.ofNullable(statement)
+                    .map(Statement::schema)
+                    .flatMap(paths::findRenamedColumn));
   }
 
   /** Returns the source's schema unless it has none, or has the one with {@code fingerprint}. */

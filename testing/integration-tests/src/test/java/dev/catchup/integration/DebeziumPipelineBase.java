@@ -139,13 +139,18 @@ abstract class DebeziumPipelineBase {
   }
 
   TestAuditor startAuditor(String format, String sourceOptions) throws IOException {
+    return startAuditor(format, sourceOptions, "");
+  }
+
+  TestAuditor startAuditor(String format, String sourceOptions, String viewOptions)
+      throws IOException {
     String topicOptions =
         "bootstrap_servers: '%s', topic: %s".formatted(kafka.getBootstrapServers(), getTopic());
     return new TestAuditor(
         directory,
         "{connector: kafka, shards: %d, options: {format: %s, %s %s}}"
             .formatted(partitionCount, format, sourceOptions, topicOptions),
-        "{sink: {watermark: contiguous}}",
+        "{sink: {%s watermark: contiguous}}".formatted(viewOptions),
         """
             [{view: sink, connector: postgresql, options: {url: '%s', table: %s_sink},
               watermark_source: {connector: kafka, options: {group: connect-%2$s, %s}}}]

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.catchup.connector.kafka.TestAuditor;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,38 @@ abstract class ReportedSinkCases extends DebeziumPipelineBase {
     }
     try (TestAuditor auditor = startAuditor("excluded_columns: [a, c],")) {
       waitUntilCaughtUp(auditor);
+    }
+  }
+
+  @Test
+  void auditsRenamedColumnOnceFieldReadsBothNames() throws Exception {
+    name = "renamed";
+    postgres.executeSql(
+        "CREATE TABLE renamed_sink (id int PRIMARY KEY, title text)",
+        "INSERT INTO renamed_sink VALUES (1, 'a'), (2, 'a')");
+    String event = "{\"op\": \"c\", \"after\": {\"id\": %d, \"%s\": \"a\"}}";
+    try (var producer = createProducer()) {
+      producer
+          .send(new ProducerRecord<>(getTopic(), "{\"id\": 1}", event.formatted(1, "title")))
+          .get();
+      producer
+          .send(new ProducerRecord<>(getTopic(), "{\"id\": 2}", event.formatted(2, "heading")))
+          .get();
+    }
+    commitOffset(2);
+    String projection = "projection: {fields: {title: {type: string, %s}}},";
+    for (String column : List.of("title", "heading")) {
+      try (TestAuditor auditor =
+          startAuditor("debezium", "", projection.formatted("from: " + column))) {
+        auditor.waitForUnknown("sink", "has(doc.%s) ? doc.%1$s : ".formatted(column));
+      }
+    }
+    String expression = "expression: 'has(doc.heading) ? doc.heading : doc.title'";
+    try (TestAuditor auditor = startAuditor("debezium", "", projection.formatted(expression))) {
+      waitUntilVerified(auditor);
+      auditor.assertNoFinding("sink", Duration.ZERO);
+      postgres.executeSql("UPDATE renamed_sink SET title = NULL WHERE id = 1");
+      auditor.waitForFinding("sink", "corrupt", "1");
     }
   }
 

@@ -8,6 +8,8 @@ import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.SourceSchema.Presence;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,7 +20,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
 
 /**
  * The columns that the rows of a partition have had. Immutable.
@@ -30,6 +35,7 @@ public final class TopicColumns {
   /** Writes a column as an array, since every resume token has the columns. */
   private static final JsonMapper COMPACT_JSON =
       JsonMapper.builder()
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .withConfigOverride(
               Column.class,
               type -> type.setFormat(JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY)))
@@ -43,8 +49,43 @@ public final class TopicColumns {
   /** One column of a row; {@code defaultValue} is JSON, or empty. */
   record RowColumn(String name, String type, String defaultValue) {}
 
-  /** {@code initialValue} is JSON, or empty. */
-  record Column(String name, String type, String initialValue, boolean isAdded, boolean isRemoved) {
+  /**
+   * A version numbers the partition's successive sets of columns. Release 73584b5f neither writes
+   * nor reads versions.
+   *
+   * @param initialValue JSON, or empty
+   * @param addedVersion the version in which the column last appeared; 0 if unknown
+   * @param removedVersion the version since which it is absent; 0 if it is present, or if unknown
+   */
+  record Column(
+      String name,
+      String type,
+      String initialValue,
+      boolean isAdded,
+      boolean isRemoved,
+      long addedVersion,
+      long removedVersion) {
+    /** Returns this column after a row, in which it is {@code column} or absent. */
+    Column applyRow(@Nullable RowColumn column, long nextVersion) {
+      return column == null
+          ? new Column(
+              name,
+              type,
+              initialValue,
+              isAdded,
+              true,
+              addedVersion,
+              isRemoved ? removedVersion : nextVersion)
+          : new Column(
+              name,
+              column.type(),
+              initialValue,
+              isAdded,
+              false,
+              isRemoved ? nextVersion : addedVersion,
+              0);
+    }
+
     Presence choosePresence() {
       if (isRemoved) {
         return Presence.REMOVED;
@@ -54,12 +95,18 @@ public final class TopicColumns {
   }
 
   private final List<Column> columns;
-  private final Set<String> names;
+  private final Map<String, Column> columnsByName = new HashMap<>();
+  private final long version;
   private final String initialValues;
 
   private TopicColumns(List<Column> columns) {
     this.columns = columns;
-    names = columns.stream().map(Column::name).collect(Collectors.toSet());
+    columns.forEach(column -> columnsByName.put(column.name(), column));
+    version =
+        columns.stream()
+            .mapToLong(column -> Math.max(column.addedVersion(), column.removedVersion()))
+            .max()
+            .orElse(0);
     String members =
         columns.stream()
             .filter(column -> !column.initialValue().isEmpty())
@@ -77,8 +124,15 @@ public final class TopicColumns {
     }
   }
 
+  /** Omits each column's trailing versions that are 0. */
   public String formatColumns() {
-    return COMPACT_JSON.writeValueAsString(columns);
+    ArrayNode arrays = COMPACT_JSON.valueToTree(columns);
+    for (JsonNode column : arrays) {
+      while (column.get(column.size() - 1).equals(arrays.numberNode(0L))) {
+        ((ArrayNode) column).remove(column.size() - 1);
+      }
+    }
+    return COMPACT_JSON.writeValueAsString(arrays);
   }
 
   /** Returns the columns after {@code change}; this object if they are the same. */
@@ -90,15 +144,13 @@ public final class TopicColumns {
     change.columns.forEach(column -> present.put(column.name(), column));
     List<Column> merged = new ArrayList<>();
     for (Column known : columns) {
-      RowColumn column = present.remove(known.name());
-      String type = column == null ? known.type() : column.type();
-      merged.add(
-          new Column(known.name(), type, known.initialValue(), known.isAdded(), column == null));
+      merged.add(known.applyRow(present.remove(known.name()), version + 1));
     }
     boolean isAdded = !columns.isEmpty();
     for (RowColumn column : present.values()) {
       String initialValue = isAdded ? column.defaultValue() : "";
-      merged.add(new Column(column.name(), column.type(), initialValue, isAdded, false));
+      merged.add(
+          new Column(column.name(), column.type(), initialValue, isAdded, false, version + 1, 0));
     }
     return merged.equals(columns) ? this : new TopicColumns(List.copyOf(merged));
   }
@@ -109,7 +161,8 @@ public final class TopicColumns {
     try (JsonParser parser = MessageParser.JSON.createParser(document)) {
       parser.nextToken();
       for (String name; (name = parser.nextName()) != null; parser.skipChildren()) {
-        if (!names.contains(name) && names.size() + newNames.size() < MAX_COLUMN_COUNT) {
+        if (!columnsByName.containsKey(name)
+            && columns.size() + newNames.size() < MAX_COLUMN_COUNT) {
           newNames.add(name);
         }
         parser.nextToken();
@@ -121,12 +174,21 @@ public final class TopicColumns {
       return this;
     }
     List<Column> merged = new ArrayList<>(columns);
-    newNames.forEach(name -> merged.add(new Column(name, "", "", !columns.isEmpty(), false)));
+    newNames.forEach(name -> merged.add(new Column(name, "", "", !columns.isEmpty(), false, 0, 0)));
     return new TopicColumns(List.copyOf(merged));
   }
 
-  /** Returns null before the first row. */
-  public @Nullable SourceSchema createSchema() {
+  Map<String, Column> getColumnsByName() {
+    return Collections.unmodifiableMap(columnsByName);
+  }
+
+  /** Returns whether a row is known to have stated all of its columns. */
+  boolean hasFixedColumns() {
+    return version > 0;
+  }
+
+  /** Returns null before the first row. See {@link RenameDetector#findAlternativeNames}. */
+  public @Nullable SourceSchema createSchema(Map<String, List<String>> alternativeNames) {
     List<SourceSchema.Member> members =
         columns.stream()
             .map(
@@ -135,7 +197,8 @@ public final class TopicColumns {
                         column.name(),
                         column.type(),
                         !column.initialValue().isEmpty(),
-                        column.choosePresence()))
+                        column.choosePresence(),
+                        alternativeNames.getOrDefault(column.name(), List.of())))
             .toList();
     return members.isEmpty() ? null : new SourceSchema("", 0, members, List.of(), initialValues);
   }

@@ -4,6 +4,8 @@ import dev.catchup.connector.kafka.format.Change;
 import dev.catchup.connector.kafka.format.TopicColumns;
 import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.SourceSink;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ final class ColumnTracker {
   private final int shard;
   private TopicColumns columns = TopicColumns.NONE;
   private @Nullable TopicColumns statedColumns;
+  private Map<String, List<String>> statedAlternativeNames = Map.of();
   private String statedText = "";
 
   ColumnTracker(boolean isEnabled, StatedColumns shared, Uuid topicId, int shard) {
@@ -42,16 +45,23 @@ final class ColumnTracker {
 
   /** Returns the document of the entry for {@code write}. */
   byte[] acceptWrite(Change write) {
-    columns = isEnabled ? columns.addChange(write) : columns;
+    TopicColumns newColumns = isEnabled ? columns.addChange(write) : columns;
+    if (!newColumns.equals(columns)) {
+      columns = newColumns;
+      // Idle partitions must learn of a rename before this one reaches its head.
+      shared.putColumns(topicId, shard, columns);
+    }
     return columns.createDocument(write);
   }
 
   /** States the columns if they have changed, and returns them as text for a resume token. */
   String stateColumns(SourceSink sink) {
-    if (!columns.equals(statedColumns)) {
+    if (!columns.equals(statedColumns)
+        || !shared.findAlternativeNames(topicId).equals(statedAlternativeNames)) {
       statedColumns = columns;
       shared.putColumns(topicId, shard, columns);
-      SourceSchema schema = columns.createSchema();
+      statedAlternativeNames = shared.findAlternativeNames(topicId);
+      SourceSchema schema = columns.createSchema(statedAlternativeNames);
       if (schema != null) {
         sink.setSchema(shard, schema);
       }

@@ -1,21 +1,40 @@
 package dev.catchup.connector.kafka.source;
 
+import dev.catchup.connector.kafka.format.RenameDetector;
 import dev.catchup.connector.kafka.format.TopicColumns;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.Uuid;
 
 /**
- * The columns of each partition as a reader last stated them. With them, a record that is read
- * again gets the same document as its entry. Thread-safe.
+ * The columns of each partition as a reader last saw them. With them, a record that is read again
+ * gets the same document as its entry. Thread-safe.
  */
 public final class StatedColumns {
   private record Statement(Uuid topicId, TopicColumns columns) {}
 
   private final Map<Integer, Statement> statementsByShard = new ConcurrentHashMap<>();
 
-  void putColumns(Uuid topicId, int shard, TopicColumns columns) {
-    statementsByShard.put(shard, new Statement(topicId, columns));
+  private final Map<Uuid, Map<String, List<String>>> alternativeNameCache = new HashMap<>();
+
+  synchronized void putColumns(Uuid topicId, int shard, TopicColumns columns) {
+    Statement statement = new Statement(topicId, columns);
+    if (!statement.equals(statementsByShard.put(shard, statement))) {
+      alternativeNameCache.clear();
+    }
+  }
+
+  /** See {@link RenameDetector#findAlternativeNames}. */
+  synchronized Map<String, List<String>> findAlternativeNames(Uuid topicId) {
+    return alternativeNameCache.computeIfAbsent(
+        topicId,
+        _ ->
+            RenameDetector.findAlternativeNames(
+                statementsByShard.keySet().stream()
+                    .map(shard -> getColumns(topicId, shard))
+                    .toList()));
   }
 
   TopicColumns getColumns(int shard) {

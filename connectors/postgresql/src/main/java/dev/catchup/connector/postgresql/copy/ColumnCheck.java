@@ -41,7 +41,9 @@ record ColumnCheck(
               .filter(each -> each.memberName().equals(member.name()))
               .findFirst()
               .orElse(null);
-      if (member.presence() == Presence.REMOVED && (column != null || !hasFields)) {
+      // The source agent checks that a field reads both names of a renamed column.
+      if (member.presence() == Presence.REMOVED
+          && (!hasFields || (column != null && member.alternativeNames().isEmpty()))) {
         return describeProblem(
             "cannot be compared in the column '"
                 + member.name()

@@ -1,0 +1,75 @@
+package dev.catchup.connector.kafka.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.connector.kafka.format.TopicColumns.RowColumn;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In a topic's text, a letter is a column, a space separates rows, and a slash partitions. */
+class RenameDetectorTest {
+  private static final Map<String, List<String>> RENAME =
+      Map.of("a", List.of("b"), "b", List.of("a"));
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ka kb", "ka kb ka", "ka kb ka kb", "ka/kb", "ka/ka kb/kb", "kax ka kb kby"})
+  void findsRename(String topic) {
+    assertThat(findAlternativeNames(topic)).isEqualTo(RENAME);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ka k kb", "ka kab kb", "ka k kb ka k kb", "ka kb/ka kab kb", "ka k/kb", "k/ka"})
+  void ignoresSeparateDropAndAdd(String topic) {
+    assertThat(findAlternativeNames(topic)).isEmpty();
+  }
+
+  @Test
+  void ignoresDocumentsWithoutSchema() {
+    List<TopicColumns> partitions =
+        Stream.of("{\"a\": 1}", "{\"b\": 1}")
+            .map(
+                json ->
+                    TopicColumns.NONE.addChange(
+                        Change.createChange(new byte[1], json.getBytes(UTF_8))))
+            .toList();
+
+    assertThat(RenameDetector.findAlternativeNames(partitions)).isEmpty();
+  }
+
+  @Test
+  void continuesFromColumnsWithoutVersions() {
+    TopicColumns columns =
+        TopicColumns.parseColumns("[[\"a\",\"\",\"\",false,false]]").orElseThrow();
+
+    assertThat(RenameDetector.findAlternativeNames(List.of(addRows(columns, "b"))))
+        .isEqualTo(RENAME);
+  }
+
+  private static Map<String, List<String>> findAlternativeNames(String topic) {
+    return RenameDetector.findAlternativeNames(
+        Stream.of(topic.split("/", -1)).map(rows -> addRows(TopicColumns.NONE, rows)).toList());
+  }
+
+  /** Restores the columns from their text after each row, as a restart does. */
+  private static TopicColumns addRows(TopicColumns initialColumns, String rows) {
+    TopicColumns columns = initialColumns;
+    for (String row : rows.split(" ", -1)) {
+      Change change =
+          Change.createWrite(new byte[1], new byte[0], Set.of(), true)
+              .withColumns(
+                  row.chars()
+                      .mapToObj(name -> new RowColumn(Character.toString(name), "", ""))
+                      .toList());
+      columns = TopicColumns.parseColumns(columns.addChange(change).formatColumns()).orElseThrow();
+    }
+    return columns;
+  }
+}
