@@ -5,6 +5,7 @@ import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.core.report.AuditResult;
@@ -41,6 +42,7 @@ import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -67,6 +69,8 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
 
   /** While false, the witness keeps its record but fails every call. */
   volatile boolean isWitnessReachable = true;
+
+  volatile long witnessLatencyMillis;
 
   final AtomicLong highestRefusedFindingId = new AtomicLong();
 
@@ -206,6 +210,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
     public void mergeRecord(
         WitnessRecordProto request, StreamObserver<WitnessRecordProto> observer) {
       if (isWitnessReachable) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(witnessLatencyMillis));
         witness.mergeRecord(
             RecoveryCodec.encodeWitnessRecord(
                 initialRecord.merge(RecoveryCodec.decodeWitnessRecord(request))),

@@ -49,6 +49,7 @@ final class TestCluster implements AutoCloseable {
   private List<MonitorConfig> configuredNodes = List.of();
   private String clusterName = "test";
   private int shardCount;
+  private Address absentAgentAddress;
 
   TestCluster(Path directory, int monitorCount, int shardCount) throws IOException {
     this.shardCount = shardCount;
@@ -60,6 +61,11 @@ final class TestCluster implements AutoCloseable {
   /** Determines the ID of the Raft group. Call before any start. */
   void setClusterName(String newClusterName) {
     clusterName = newClusterName;
+  }
+
+  /** Configures a second view, whose copy agent never runs. Call before any start. */
+  void addAbsentAgent() throws IOException {
+    absentAgentAddress = new Address("127.0.0.1", findFreePort());
   }
 
   /** Lists these monitors in the configuration, and applies it to the running ones. */
@@ -251,16 +257,27 @@ final class TestCluster implements AutoCloseable {
   private ClusterConfig createConfig(int agentPort) {
     ShardSet shards = ShardSet.ofCount(shardCount);
     Address address = new Address("127.0.0.1", agentPort);
-    CopyConfig copy = new CopyConfig(FakeCopyAgent.VIEW, shards, "none", null, (Copy) null, "");
+    List<ViewConfig> views = new ArrayList<>();
+    List<AgentConfig> agents = new ArrayList<>();
+    views.add(ViewConfig.createDefault(FakeCopyAgent.VIEW, shards));
+    agents.add(createAgentConfig("copy-0", address, FakeCopyAgent.VIEW, shards));
+    if (absentAgentAddress != null) {
+      views.add(ViewConfig.createDefault("unaudited", shards));
+      agents.add(createAgentConfig("copy-1", absentAgentAddress, "unaudited", shards));
+    }
     return new ClusterConfig(
         clusterName,
         1,
         AuditConfig.DEFAULT,
         configuredNodes,
         new SourceConfig("none", shardCount, 1, null, ""),
-        List.of(ViewConfig.createDefault(FakeCopyAgent.VIEW, shards)),
-        List.of(
-            new AgentConfig(
-                "copy-0", address, address, Path.of("unused"), false, 1, List.of(copy))));
+        views,
+        agents);
+  }
+
+  private static AgentConfig createAgentConfig(
+      String name, Address address, String view, ShardSet shards) {
+    CopyConfig copy = new CopyConfig(view, shards, "none", null, (Copy) null, "");
+    return new AgentConfig(name, address, address, Path.of("unused"), false, 1, List.of(copy));
   }
 }

@@ -3,7 +3,10 @@ package dev.catchup.monitor;
 import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Findings while the witnesses hear nothing from the leader. */
 class UnwitnessedEntryTest extends ClusterFixture {
@@ -17,7 +20,60 @@ class UnwitnessedEntryTest extends ClusterFixture {
     cluster.stopMonitors((leader + 1) % 3);
 
     agent.setGaps(2, 41);
-    waitUntilAsserted(() -> assertThat(agent.highestRefusedFindingId).hasValue(2));
+    waitForFindingAttempt(leader, 2);
+    assertThat(cluster.getVerdict(leader, 2).get("findings")).isEmpty();
+
+    agent.isWitnessReachable = true;
+    waitForStatus(leader, 2, "MISSING");
+  }
+
+  @Test
+  void waitsForASlowWitnessWhileAMonitorIsDown() throws Exception {
+    startCluster(3);
+    cluster.getAgent().witnessLatencyMillis = 1_100;
+
+    assertFindingAndNoteWithoutAFollower();
+  }
+
+  @Test
+  void confirmsANoteThatHalfOfTheWitnessesKnowOf() throws Exception {
+    cluster = new TestCluster(directory, 3, SHARD_COUNT);
+    cluster.addAbsentAgent();
+    startAllMonitors(3);
+
+    assertFindingAndNoteWithoutAFollower();
+  }
+
+  @Test
+  @ExpectedToFail(value = "moves-7", withExceptions = AssertionError.class)
+  void opensAFindingIfAMonitorStoresEntriesButNoAnnouncement() throws Exception {
+    startCluster(3);
+    int leader = cluster.findLeader(0);
+    Path metadataFile = cluster.getNode((leader + 1) % 3).dataDirectory().resolve("log-metadata");
+    waitUntilAsserted(() -> assertThat(metadataFile).exists());
+    // StoreMetadata now fails on this follower, as on a monitor of 73584b5f.
+    Files.delete(metadataFile);
+    Files.createDirectories(metadataFile.resolve("child"));
+    FakeCopyAgent agent = cluster.getAgent();
+    agent.isWitnessReachable = false;
+
+    agent.setGaps(2, 41);
+    waitForFindingAttempt(leader, 1);
+
+    assertThat(cluster.getVerdict(leader, 2).get("findings")).isNotEmpty();
+  }
+
+  private void assertFindingAndNoteWithoutAFollower() throws Exception {
+    int leader = cluster.findLeader(0);
+    cluster.stopMonitors((leader + 1) % 3);
+
+    assertThat(openFinding(leader, 1)).hasSize(1);
+    waitUntilAsserted(() -> assertThat(cluster.addNote(leader, "f-1", NOTE)).isEqualTo(200));
+  }
+
+  private void waitForFindingAttempt(int leader, long findingId) {
+    waitUntilAsserted(
+        () -> assertThat(cluster.getAgent().highestRefusedFindingId).hasValue(findingId));
     // Batches are serial, so this one follows the attempt to commit the finding.
     waitUntilAsserted(
         () ->
@@ -26,9 +82,5 @@ class UnwitnessedEntryTest extends ClusterFixture {
                         .post(leader, "/api/v1/throttles", "{\"mode\": \"off\"}", "a")
                         .statusCode())
                 .isEqualTo(200));
-    assertThat(cluster.getVerdict(leader, 2).get("findings")).isEmpty();
-
-    agent.isWitnessReachable = true;
-    waitForStatus(leader, 2, "MISSING");
   }
 }

@@ -150,9 +150,7 @@ public final class RatisLog implements ReplicatedLog {
       RatisReplica replica =
           findLeaderReplica().orElseThrow(() -> new IOException("this monitor is not the leader"));
       LogPosition position = reservePosition(replica.getLastPosition(), pendingCount > 1);
-      if (!announceEntry(replica, position) && mustBeRecoverable) {
-        announceToMembers(replica, position);
-      }
+      announceEntry(replica, position, mustBeRecoverable);
       result = replica.requests.appendEntry(entry);
     } catch (IOException | RuntimeException e) {
       result = CompletableFuture.failedFuture(e);
@@ -187,31 +185,36 @@ public final class RatisLog implements ReplicatedLog {
     return reservedPosition;
   }
 
-  /** Any member that keeps its disk then stops a recovery from trusting the witnesses. */
-  private void announceToMembers(RatisReplica replica, LogPosition position)
+  /** Tells the witnesses, or else every member if {@code mustBeRecoverable}, before the append. */
+  private void announceEntry(RatisReplica replica, LogPosition position, boolean mustBeRecoverable)
       throws IOException, InterruptedException {
+    WitnessRecord announced =
+        new WitnessRecord(
+            position, context.recoveryTarget.getLastFindingId(), replica.listMemberAddresses());
+    if (checkWitnessResponses(announced, context.witnesses.writeRecord(announced))
+        || !mustBeRecoverable) {
+      return;
+    }
+    // Any member that keeps its disk then stops a recovery from trusting the witnesses.
     Set<String> absentNames = replica.getMembership().listNames();
     absentNames.removeAll(
         context.distributeMetadata(
             new LogMetadata(LogMetadata.NO_ID, position), position.term(), ANNOUNCEMENT_TIMEOUT));
-    if (!absentNames.isEmpty()) {
+    if (!absentNames.isEmpty()
+        && !checkWitnessResponses(announced, context.witnesses.writeRequiredRecord(announced))) {
       throw new IOException(
           "neither half of the witnesses nor the monitors " + absentNames + " respond");
     }
   }
 
-  /** Tells the witnesses before the append. Returns whether every majority of them knows of it. */
-  private boolean announceEntry(RatisReplica replica, LogPosition position)
-      throws IOException, InterruptedException {
-    WitnessRecord announced =
-        new WitnessRecord(
-            position, context.recoveryTarget.getLastFindingId(), replica.listMemberAddresses());
-    List<WitnessRecord> responses = context.witnesses.writeRecord(announced);
+  /** Returns whether every majority of the witnesses knows of {@code announced}. */
+  private boolean checkWitnessResponses(WitnessRecord announced, List<WitnessRecord> responses)
+      throws IOException {
     long witnessedId = responses.stream().reduce(announced, WitnessRecord::merge).lastFindingId();
     if (witnessedId > announced.lastFindingId()) {
       context.recoveryTarget.reserveFindingIds(witnessedId);
       throw new IOException("finding IDs up to " + witnessedId + " were issued before");
     }
-    return 2 * responses.size() >= context.witnesses.getCount();
+    return context.witnesses.intersectsEveryMajority(responses.size());
   }
 }

@@ -148,7 +148,7 @@ record FindingEndpoints(OperatorContext operator, CommandWriter writer) {
     if (!operator.log().confirmRecoverability()) {
       throw new ApiException(
           HttpStatus.SERVICE_UNAVAILABLE,
-          "the note is committed, but neither all monitors nor a majority of the witnesses have"
+          "the note is committed, but neither all monitors nor half of the witnesses have"
               + " confirmed it; the request is safe to repeat");
     }
     FindingEntry entry = getEntry(operator, id);

@@ -30,7 +30,8 @@ public final class Witnesses implements AutoCloseable {
   /** After this time the monitors stand in: unreachable agents must not hide damage. */
   private static final Duration WRITE_TIMEOUT = Duration.ofMillis(300);
 
-  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
+  /** Allows for a slow link, but ends before an operator's queued request times out. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
 
   private final Broadcaster<WitnessRecordProto, WitnessRecordProto> broadcaster;
 
@@ -60,18 +61,30 @@ public final class Witnesses implements AutoCloseable {
     return mergeRecord(record, WRITE_TIMEOUT);
   }
 
+  /** As {@link #writeRecord} with a longer timeout, for an entry that needs the witnesses. */
+  public List<WitnessRecord> writeRequiredRecord(WitnessRecord record) throws InterruptedException {
+    WitnessRecordProto request = RecoveryCodec.encodeWitnessRecord(record);
+    return decodeRecords(
+        broadcaster.collectResponses(
+            _ -> request,
+            CONFIRMATION_TIMEOUT,
+            responses -> intersectsEveryMajority(responses.size())));
+  }
+
+  public boolean intersectsEveryMajority(long witnessCount) {
+    return 2 * witnessCount >= getCount();
+  }
+
   /** Returns whether every majority of the witnesses knows of {@code position}. */
   public boolean confirmPosition(LogPosition position) throws InterruptedException {
     Predicate<List<WitnessRecordProto>> isKnown =
         responses ->
-            WitnessRecord.isHeldByMajority(
+            intersectsEveryMajority(
                 decodeRecords(responses).stream()
                     .filter(record -> !record.position().isBefore(position))
-                    .toList(),
-                getCount());
+                    .count());
     WitnessRecordProto request = RecoveryCodec.encodeWitnessRecord(WitnessRecord.NONE);
-    return getCount() == 0
-        || isKnown.test(broadcaster.collectResponses(_ -> request, CONFIRMATION_TIMEOUT, isKnown));
+    return isKnown.test(broadcaster.collectResponses(_ -> request, CONFIRMATION_TIMEOUT, isKnown));
   }
 
   @Override
