@@ -31,7 +31,7 @@ final class ReplicaMerger {
   /**
    * A document on which {@code replicaCount} replicas last disagreed, and its newest version then.
    */
-  private record Divergence(Row damagedRow, long newestSeqNo, int replicaCount) {}
+  record Divergence(Row damagedRow, long newestSeqNo, int replicaCount) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaMerger.class);
   private static final long NO_BOUND = Long.MAX_VALUE;
@@ -62,11 +62,12 @@ final class ReplicaMerger {
     configuredReplicaCount = count;
   }
 
-  /**
-   * Adopts a damaged row of a checkpoint, whose replicas had no operation above {@code maxSeqNo}.
-   */
-  void restoreDivergence(Row damagedRow, long maxSeqNo) {
-    divergences.put(damagedRow.rowId(), new Divergence(damagedRow, maxSeqNo, Integer.MAX_VALUE));
+  void restoreDivergence(Divergence divergence) {
+    divergences.put(divergence.damagedRow().rowId(), divergence);
+  }
+
+  List<Divergence> listDivergences() {
+    return List.copyOf(divergences.values());
   }
 
   Set<KeyId> listPendingRowIds() {

@@ -26,7 +26,11 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
    * @param emittedRows what the sink holds under the pending row IDs; under any other, it holds the
    *     row on which all replicas agree
    */
-  record SavedShard(List<SavedReplica> replicas, Set<KeyId> pendingRowIds, List<Row> emittedRows) {}
+  record SavedShard(
+      List<SavedReplica> replicas,
+      Set<KeyId> pendingRowIds,
+      List<Row> emittedRows,
+      List<ReplicaMerger.Divergence> divergences) {}
 
   /** One replica, as of its last read. */
   record SavedReplica(ReplicaStats stats, boolean isRetired, long highestSeqNo, List<Row> rows) {}
@@ -54,7 +58,8 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
           new SavedShard(
               readList(input, SavedIndex::readReplica),
               Set.copyOf(readList(input, SavedIndex::readKey)),
-              readList(input, SavedIndex::readRow)));
+              readList(input, SavedIndex::readRow),
+              readList(input, SavedIndex::readDivergence)));
     }
     return new SavedIndex(shards);
   }
@@ -67,7 +72,19 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
       writeList(output, entry.getValue().replicas(), SavedIndex::writeReplica);
       writeList(output, entry.getValue().pendingRowIds(), SavedIndex::writeKey);
       writeList(output, entry.getValue().emittedRows(), SavedIndex::writeRow);
+      writeList(output, entry.getValue().divergences(), SavedIndex::writeDivergence);
     }
+  }
+
+  private static void writeDivergence(DataOutput output, ReplicaMerger.Divergence divergence)
+      throws IOException {
+    writeRow(output, divergence.damagedRow());
+    output.writeLong(divergence.newestSeqNo());
+    output.writeInt(divergence.replicaCount());
+  }
+
+  private static ReplicaMerger.Divergence readDivergence(DataInput input) throws IOException {
+    return new ReplicaMerger.Divergence(readRow(input), input.readLong(), input.readInt());
   }
 
   private static void writeReplica(DataOutput output, SavedReplica replica) throws IOException {

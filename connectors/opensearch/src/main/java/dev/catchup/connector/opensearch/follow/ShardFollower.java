@@ -66,7 +66,8 @@ final class ShardFollower {
     return new SavedIndex.SavedShard(
         replicas.stream().map(ReplicaFollower::saveState).toList(),
         pendingRowIds,
-        pendingRowIds.stream().map(emitter::findEmittedRow).filter(Objects::nonNull).toList());
+        pendingRowIds.stream().map(emitter::findEmittedRow).filter(Objects::nonNull).toList(),
+        merger.listDivergences());
   }
 
   /**
@@ -78,11 +79,7 @@ final class ShardFollower {
   void restoreState(SavedIndex.SavedShard saved, boolean rereadsDocuments) {
     saved.pendingRowIds().forEach(merger::markChanged);
     saved.emittedRows().forEach(emitter::restoreRow);
-    long maxSeqNo =
-        saved.replicas().stream().mapToLong(replica -> replica.stats().maxSeqNo()).max().orElse(-1);
-    saved.emittedRows().stream()
-        .filter(Row::isDamaged)
-        .forEach(row -> merger.restoreDivergence(row, maxSeqNo));
+    saved.divergences().forEach(merger::restoreDivergence);
     saved.replicas().stream()
         .limit(1)
         .flatMap(replica -> replica.rows().stream())

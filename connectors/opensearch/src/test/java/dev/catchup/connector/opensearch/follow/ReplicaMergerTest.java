@@ -10,6 +10,10 @@ import dev.catchup.connector.opensearch.metadata.ReplicaStats;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.RowHasher;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +37,7 @@ class ReplicaMergerTest {
 
   private final RowHasher hasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1);
   private final RowEmitter emitter = new RowEmitter(Set.of(0), hasher, "");
-  private final ReplicaMerger merger = new ReplicaMerger(emitter);
+  private ReplicaMerger merger = new ReplicaMerger(emitter);
   private final RecordingCopySink sink = new RecordingCopySink();
   private final List<Operation> log = new ArrayList<>();
   private final List<ReplicaFollower> replicas =
@@ -112,6 +116,27 @@ class ReplicaMergerTest {
     var replacement = new ReplicaFollower(createStats("d", -1), emitter, merger::markChanged);
     refreshReplica(replacement, -1);
 
+    assertThat(countDamagedRows(List.of(replacement, replicas.get(1), replicas.get(2)))).isZero();
+  }
+
+  @Test
+  void keepsRestoredDamageOnlyUntilReplicaIsReplaced() throws IOException {
+    loseOperationOnFirstReplica(new Operation(0, false));
+    var shard =
+        new SavedIndex.SavedShard(
+            List.of(), merger.listPendingRowIds(), List.of(), merger.listDivergences());
+    var bytes = new ByteArrayOutputStream();
+    new SavedIndex(Map.of("history", shard)).writeIndex(new DataOutputStream(bytes));
+    var input = new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()));
+    merger = new ReplicaMerger(emitter);
+    for (var saved : SavedIndex.readIndex(input).shardsByHistoryId().values()) {
+      saved.pendingRowIds().forEach(merger::markChanged);
+      saved.divergences().forEach(merger::restoreDivergence);
+    }
+    assertThat(countDamagedRows(replicas.subList(1, 3))).isOne();
+
+    var replacement = new ReplicaFollower(createStats("d", -1), emitter, merger::markChanged);
+    refreshReplica(replacement, -1);
     assertThat(countDamagedRows(List.of(replacement, replicas.get(1), replicas.get(2)))).isZero();
   }
 
