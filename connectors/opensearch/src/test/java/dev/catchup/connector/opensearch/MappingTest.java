@@ -171,6 +171,8 @@ class MappingTest extends IndexTestBase {
           text      | {"type": "keyword", "ignore_above": 3}          | ["abcd", ""]
           float     | {"type": "keyword", "ignore_above": 3}          | 1e000000
           text      | {"type": "long", "ignore_malformed": true}      | "a"
+          keyword   | {"type": "scaled_float", "scaling_factor": 10, "ignore_malformed": true} | ["a", "NaN", true]
+          keyword   | {"type": "scaled_float", "scaling_factor": 10, "ignore_malformed": true, "coerce": false} | "1"
           text      | {"type": "long"}                                | ""
           text      | {"type": "text", "index": false}                | "a"
           text      | {"type": "token_count", "analyzer": "standard"} | ""
@@ -206,6 +208,16 @@ class MappingTest extends IndexTestBase {
     assertOnlyLaterWriteIsIntact(
         "{\"a\": [{}, {\"b\": [{\"f\": \"x\"}, {\"f\": \"yy\"}]}]}",
         mapping.formatted("\"f\": {\"type\": \"keyword\"}"));
+  }
+
+  @Test
+  void probesFieldsOfNestedObjectsWithoutExpensiveQueries() throws Exception {
+    cluster.updateSetting("search.allow_expensive_queries", "false");
+    try {
+      probesFieldsOfNestedObjects();
+    } finally {
+      cluster.updateSetting("search.allow_expensive_queries", "null");
+    }
   }
 
   @Test

@@ -25,11 +25,13 @@ public final class DocumentParser {
   private final DocumentFormat format;
   private final Mapping mapping;
   private final List<String> probeBatches;
+  private final String sort;
 
   private DocumentParser(DocumentFormat format, Mapping mapping) {
     this.format = format;
     this.mapping = mapping;
     probeBatches = mapping.formatProbeBatches();
+    sort = mapping.formatSort();
   }
 
   public static DocumentParser fetchMapping(RestClient client, String index, DocumentFormat format)
@@ -42,6 +44,11 @@ public final class DocumentParser {
   /** Returns JSON arrays of the optional clauses whose matches {@link #parseHit} requires. */
   public List<String> getProbeBatches() {
     return probeBatches;
+  }
+
+  /** Returns the JSON array of the sort keys whose values {@link #parseHit} requires. */
+  public String getSort() {
+    return sort;
   }
 
   /**

@@ -40,7 +40,19 @@ final class Mapping {
     boolean mayOmitValue(JsonNode value) {
       return isNull(value)
           || exceedsLengthLimit(value)
+          || isMalformedScaledFloat(value)
           || (value.isFloatingPointNumber() && definition.has("ignore_above"));
+    }
+
+    /** Unlike the other number types, this one lists no malformed value in {@code _ignored}. */
+    private boolean isMalformedScaledFloat(JsonNode value) {
+      try {
+        return getType().equals("scaled_float")
+            && ((value.isString() && !definition.path("coerce").asBoolean(true))
+                || !Double.isFinite(Double.parseDouble(value.asString(""))));
+      } catch (NumberFormatException _) {
+        return true;
+      }
     }
 
     /** An integer field drops a fraction silently, and a search by the value then finds nothing. */
@@ -100,7 +112,7 @@ final class Mapping {
           "match_only_text",
           "wildcard");
 
-  /** A nested query can count twice toward the default limit of 1,024 clauses. */
+  /** Stays well below the default limit of 1,024 clauses. */
   private static final int MAX_BATCH_PROBE_COUNT = 500;
 
   private final Map<String, MappedField> fieldsByPath = new HashMap<>();
@@ -109,6 +121,9 @@ final class Mapping {
   /** By path, the innermost nested object around each probed field; empty if there is none. */
   private final Map<String, String> nestedPathsByProbe = new HashMap<>();
 
+  /** The probed fields of nested objects, in the order of their sort keys. */
+  private final List<String> sortProbePaths;
+
   private final DocumentFormat format;
   private final boolean hasFieldNames;
 
@@ -116,6 +131,11 @@ final class Mapping {
     this.format = format;
     hasFieldNames = mappings.at("/_field_names/enabled").asBoolean(true);
     addFields("", mappings, "");
+    sortProbePaths =
+        nestedPathsByProbe.entrySet().stream()
+            .filter(probe -> !probe.getValue().isEmpty())
+            .map(Map.Entry::getKey)
+            .toList();
   }
 
   /**
@@ -124,16 +144,29 @@ final class Mapping {
    */
   List<String> formatProbeBatches() {
     return nestedPathsByProbe.entrySet().stream()
-        .map(probe -> createProbe(probe.getKey(), probe.getValue()))
+        .filter(probe -> probe.getValue().isEmpty())
+        .map(probe -> Map.of("exists", Map.of("field", probe.getKey(), "_name", probe.getKey())))
         .gather(Gatherers.windowFixed(MAX_BATCH_PROBE_COUNT))
         .map(RestClient.JSON::writeValueAsString)
         .toList();
+  }
+
+  /** Returns a JSON array of sort keys: {@code _doc}, then the probes of nested fields. */
+  String formatSort() {
+    return RestClient.JSON.writeValueAsString(
+        Stream.concat(Stream.of("_doc"), sortProbePaths.stream().map(this::createSortProbe))
+            .toList());
   }
 
   /** Returns the paths whose probe {@code hit} does not match. */
   Set<String> findUnmatchedPaths(JsonNode hit) {
     Set<String> paths = new HashSet<>(nestedPathsByProbe.keySet());
     hit.path("matched_queries").forEach(path -> paths.remove(path.asString()));
+    for (int i = 0; i < sortProbePaths.size(); i++) {
+      if (hit.required("sort").required(i + 1).asLong() >= 0) {
+        paths.remove(sortProbePaths.get(i));
+      }
+    }
     return paths;
   }
 
@@ -213,21 +246,19 @@ final class Mapping {
         .toList();
   }
 
-  /** The values of a nested object are indexed in hidden documents of their own. */
-  private static Map<String, ?> createProbe(String path, String nestedPath) {
-    return nestedPath.isEmpty()
-        ? Map.of("exists", Map.of("field", path, "_name", path))
-        : Map.of(
-            "nested",
-            Map.of(
-                "path",
-                nestedPath,
-                "query",
-                Map.of("exists", Map.of("field", path)),
-                "score_mode",
-                "none",
-                "_name",
-                path));
+  /**
+   * Nested objects are indexed in hidden documents that share their root's {@code _seq_no}. The
+   * sort value is -1 if none has {@code path}. A nested query would require {@code
+   * search.allow_expensive_queries}.
+   */
+  private Map<String, ?> createSortProbe(String path) {
+    Map<String, ?> nested =
+        Map.of(
+            "path",
+            Objects.requireNonNull(nestedPathsByProbe.get(path)),
+            "filter",
+            Map.of("exists", Map.of("field", path)));
+    return Map.of("_seq_no", Map.of("missing", -1, "nested", nested));
   }
 
   private boolean canProbe(MappedField field) {

@@ -278,9 +278,9 @@ public final class ReplicaSnapshot implements AutoCloseable {
     List<String> batches = hitParser.getProbeBatches();
     String request =
         """
-        "size": %d, "sort": "_doc", "seq_no_primary_term": true, "version": true, "_source": %s
+        "size": %d, "sort": %s, "seq_no_primary_term": true, "version": true, "_source": %s
         """
-            .formatted(maxCount, sourceFilter);
+            .formatted(maxCount, hitParser.getSort(), sourceFilter);
     List<Document> documents = new ArrayList<>();
     JsonNode hits = searchWithProbes(query, batches.isEmpty() ? "[]" : batches.getFirst(), request);
     for (int batch = 1; batch < batches.size(); batch++) {
