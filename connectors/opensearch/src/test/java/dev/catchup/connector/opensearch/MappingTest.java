@@ -198,6 +198,10 @@ class MappingTest extends IndexTestBase {
 
   @Test
   void probesFieldsOfNestedObjects() throws Exception {
+    assertNestedFieldIsProbed();
+  }
+
+  private void assertNestedFieldIsProbed() throws Exception {
     String mapping =
         """
         {"dynamic": false, "properties": {"a": {"type": "nested", "properties": {
@@ -214,10 +218,29 @@ class MappingTest extends IndexTestBase {
   void probesFieldsOfNestedObjectsWithoutExpensiveQueries() throws Exception {
     cluster.updateSetting("search.allow_expensive_queries", "false");
     try {
-      probesFieldsOfNestedObjects();
+      assertNestedFieldIsProbed();
     } finally {
       cluster.updateSetting("search.allow_expensive_queries", "null");
     }
+  }
+
+  @Test
+  void acceptsNestedValueThatWasIndexedBeforeIgnoreAboveWasLowered() throws Exception {
+    String mapping =
+        """
+        {"properties": {"a": {"type": "nested", "properties": {
+          "f": {"type": "keyword", "ignore_above": %d}}}}}
+        """;
+    index = createIndex(mapping.formatted(256));
+    String json = "{\"a\": [{\"f\": \"x\"}, {\"f\": \"longer\"}]}";
+    sendRequest("PUT", "/_doc/before", json);
+    sendRequest("PUT", "/_mapping", mapping.formatted(3));
+    sendRequest("PUT", "/_doc/after?refresh", json);
+
+    assertThat(readRows(followIndex(index, Map.of())))
+        .hasSize(2)
+        .contains(createRow("before", json))
+        .doesNotContain(createRow("after", json));
   }
 
   @Test

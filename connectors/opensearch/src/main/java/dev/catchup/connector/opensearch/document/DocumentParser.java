@@ -52,6 +52,13 @@ public final class DocumentParser {
   }
 
   /**
+   * If {@code path} is nested, returns a sort key that is negative unless {@code filter} matches.
+   */
+  public Optional<Map<String, ?>> createSortProbe(String path, Map<String, ?> filter) {
+    return mapping.createSortProbe(path, filter);
+  }
+
+  /**
    * Returns, by path, the longest value of each field whose exists probe a shorter value could
    * satisfy. If {@code ignore_above} has dropped any value, it has dropped that one.
    */

@@ -154,7 +154,13 @@ final class Mapping {
   /** Returns a JSON array of sort keys: {@code _doc}, then the probes of nested fields. */
   String formatSort() {
     return RestClient.JSON.writeValueAsString(
-        Stream.concat(Stream.of("_doc"), sortProbePaths.stream().map(this::createSortProbe))
+        Stream.concat(
+                Stream.of("_doc"),
+                sortProbePaths.stream()
+                    .flatMap(
+                        path ->
+                            createSortProbe(path, Map.of("exists", Map.of("field", path)))
+                                .stream()))
             .toList());
   }
 
@@ -192,7 +198,7 @@ final class Mapping {
    */
   boolean hasProbedLengthLimit(MappedField field) {
     return (field.getType().equals("keyword") || field.getType().equals("wildcard"))
-        && "".equals(nestedPathsByProbe.get(field.path()))
+        && nestedPathsByProbe.containsKey(field.path())
         && !hasIncompleteProbe(field);
   }
 
@@ -248,17 +254,17 @@ final class Mapping {
 
   /**
    * Nested objects are indexed in hidden documents that share their root's {@code _seq_no}. The
-   * sort value is -1 if none has {@code path}. A nested query would require {@code
+   * sort value is -1 if none matches {@code filter}. A nested query would require {@code
    * search.allow_expensive_queries}.
+   *
+   * @return empty if {@code path} is in no nested object
    */
-  private Map<String, ?> createSortProbe(String path) {
-    Map<String, ?> nested =
-        Map.of(
-            "path",
-            Objects.requireNonNull(nestedPathsByProbe.get(path)),
-            "filter",
-            Map.of("exists", Map.of("field", path)));
-    return Map.of("_seq_no", Map.of("missing", -1, "nested", nested));
+  Optional<Map<String, ?>> createSortProbe(String path, Map<String, ?> filter) {
+    String nestedPath = nestedPathsByProbe.getOrDefault(path, "");
+    Map<String, ?> nested = Map.of("path", nestedPath, "filter", filter);
+    return nestedPath.isEmpty()
+        ? Optional.empty()
+        : Optional.of(Map.of("_seq_no", Map.of("missing", -1, "nested", nested)));
   }
 
   private boolean canProbe(MappedField field) {

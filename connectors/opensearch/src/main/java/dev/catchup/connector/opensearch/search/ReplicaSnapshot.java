@@ -289,7 +289,7 @@ public final class ReplicaSnapshot implements AutoCloseable {
     TermProbes probes = new TermProbes();
     hits.forEach(
         hit -> probes.addTerms(hit.required("_id").asString(), hitParser.listProbedTerms(hit)));
-    probes.runProbes(pointInTime);
+    probes.runProbes(pointInTime, hitParser);
     for (JsonNode hit : hits) {
       documents.add(hitParser.parseHit(hit, probes.getMissedPaths(hit.required("_id").asString())));
     }

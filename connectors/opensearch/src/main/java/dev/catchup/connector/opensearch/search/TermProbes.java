@@ -2,6 +2,7 @@ package dev.catchup.connector.opensearch.search;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.connector.opensearch.document.DocumentParser;
 import dev.catchup.connector.opensearch.http.RestClient;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,12 +33,12 @@ final class TermProbes {
                 .add(id));
   }
 
-  void runProbes(PointInTime pointInTime) throws IOException {
+  void runProbes(PointInTime pointInTime, DocumentParser parser) throws IOException {
     for (List<Term> terms :
         unmatchedIdsByTerm.keySet().stream()
             .gather(Gatherers.windowFixed(MAX_TERM_COUNT))
             .toList()) {
-      searchTerms(pointInTime, terms);
+      searchTerms(pointInTime, parser, terms);
     }
     unmatchedIdsByTerm.forEach(
         (term, ids) ->
@@ -49,25 +50,47 @@ final class TermProbes {
     return missedPathsById.getOrDefault(id, Set.of());
   }
 
-  private void searchTerms(PointInTime pointInTime, List<Term> terms) throws IOException {
+  private void searchTerms(PointInTime pointInTime, DocumentParser parser, List<Term> terms)
+      throws IOException {
     Set<String> ids = new HashSet<>();
     List<Object> clauses = new ArrayList<>();
+    List<Object> sortKeys = new ArrayList<>(List.of("_doc"));
+    List<Term> clauseTerms = new ArrayList<>();
+    List<Term> sortTerms = new ArrayList<>();
     for (Term term : terms) {
       ids.addAll(requireNonNull(unmatchedIdsByTerm.get(term)));
-      String name = Integer.toString(clauses.size());
-      clauses.add(
-          Map.of("term", Map.of(term.path(), Map.of("value", term.value(), "_name", name))));
+      var sortKey =
+          parser.createSortProbe(term.path(), Map.of("term", Map.of(term.path(), term.value())));
+      if (sortKey.isPresent()) {
+        sortKeys.add(sortKey.get());
+        sortTerms.add(term);
+      } else {
+        String name = Integer.toString(clauses.size());
+        clauses.add(
+            Map.of("term", Map.of(term.path(), Map.of("value", term.value(), "_name", name))));
+        clauseTerms.add(term);
+      }
     }
     String query =
         "{\"bool\": {\"filter\": %s, \"should\": %s}}"
             .formatted(
                 ReplicaSnapshot.formatIdQuery(ids), RestClient.JSON.writeValueAsString(clauses));
-    String request = "\"size\": %d, \"sort\": \"_doc\", \"_source\": false".formatted(ids.size());
+    String request =
+        "\"size\": %d, \"sort\": %s, \"_source\": false"
+            .formatted(ids.size(), RestClient.JSON.writeValueAsString(sortKeys));
     for (JsonNode hit : pointInTime.sendSearch(query, request).requiredAt("/hits/hits")) {
       for (JsonNode name : hit.path("matched_queries")) {
-        Term term = terms.get(Integer.parseInt(name.asString()));
-        requireNonNull(unmatchedIdsByTerm.get(term)).remove(hit.required("_id").asString());
+        recordMatch(clauseTerms.get(Integer.parseInt(name.asString())), hit);
+      }
+      for (int i = 0; i < sortTerms.size(); i++) {
+        if (hit.required("sort").required(i + 1).asLong() >= 0) {
+          recordMatch(sortTerms.get(i), hit);
+        }
       }
     }
+  }
+
+  private void recordMatch(Term term, JsonNode hit) {
+    requireNonNull(unmatchedIdsByTerm.get(term)).remove(hit.required("_id").asString());
   }
 }
