@@ -387,16 +387,21 @@ final class RecordPlacer {
   }
 
   /**
-   * Returns the shard that had a key which all have forgotten, as the gap tables or an earlier
+   * Returns the shards that had a key which all have forgotten, as the gap tables or an earlier
    * lookup show.
    */
   private List<Integer> findEarlierShard(KeyId key) {
+    List<Integer> findingShards =
+        streamGapShards(key, true).filter(shard -> !overwritten.containsKey(key, shard)).toList();
+    if (!findingShards.isEmpty()) {
+      return findingShards;
+    }
     List<Integer> presentShards = records.listShards(key);
     Stream<Integer> earlierShards =
         presentShards.isEmpty()
             ? streamGapShards(key, false)
             : presentShards.stream().filter(_ -> !records.isProvisional(key));
-    return selectFirstShard(key, Stream.concat(streamGapShards(key, true), earlierShards));
+    return selectFirstShard(key, earlierShards);
   }
 
   /**

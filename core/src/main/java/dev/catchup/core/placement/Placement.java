@@ -83,17 +83,30 @@ public record Placement(
   }
 
   /**
-   * Keeps the record in {@code findingShards} if only a skipped delete overwrites their versions,
-   * since that repairs nothing.
+   * Keeps the record in {@code findingShards} while it only changes shards without a repair: if a
+   * skipped delete overwrites their versions, or the record precedes their own skipped delete.
    */
   public Placement retainFindings(List<KeyHolder> holders, List<Integer> findingShards) {
-    List<KeyHolder> retained =
-        overwritten.stream().filter(holder -> findingShards.contains(holder.shard())).toList();
-    if (retained.isEmpty()
-        || holders.stream()
-            .anyMatch(holder -> holder.hasMatch() && shards.contains(holder.shard()))) {
+    if (findingShards.isEmpty()) {
       return this;
     }
+    List<CommitTime> matchTimes =
+        holders.stream()
+            .filter(holder -> shards.contains(holder.shard()))
+            .flatMap(holder -> Stream.ofNullable(holder.matchTime()))
+            .toList();
+    List<KeyHolder> retained =
+        holders.stream()
+            .filter(
+                holder ->
+                    findingShards.contains(holder.shard()) && !shards.contains(holder.shard()))
+            .filter(
+                holder ->
+                    overwritten.contains(holder)
+                        ? matchTimes.isEmpty()
+                        : holder.isOrderedDelete()
+                            && matchTimes.stream().anyMatch(time -> time.isBefore(holder.time())))
+            .toList();
     return new Placement(
         Stream.concat(shards.stream(), retained.stream().map(KeyHolder::shard)).toList(),
         overwritten.stream().filter(holder -> !retained.contains(holder)).toList(),

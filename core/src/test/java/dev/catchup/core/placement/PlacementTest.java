@@ -99,6 +99,21 @@ class PlacementTest {
         .containsExactly(live);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true", "3, false"})
+  void keepsRecordInShardOfSkippedDeleteUntilLaterInsertIsApplied(
+      String matchTime, boolean isKept) {
+    List<KeyHolder> holders =
+        List.of(
+            new KeyHolder(0, 2, 7, parseTime("3"), parseTime(matchTime)),
+            new KeyHolder(1, 1, Fingerprints.ABSENT, parseTime("2"), null));
+
+    Placement placement =
+        Placement.placeRecord(holders, _ -> true).retainFindings(holders, List.of(1));
+
+    assertThat(placement.shards()).isEqualTo(isKept ? List.of(0, 1) : List.of(0));
+  }
+
   private static CommitTime parseTime(String text) {
     if (text.equals("?")) {
       return CommitTime.UNORDERED;
