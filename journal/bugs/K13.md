@@ -10,4 +10,4 @@ Found by a model-run check of 7bd247f. Verdicts understated their age by 15 to 2
 
 **Fix.** In monitors and agents, any excess in the wall clock's advance is added to the age of earlier evidence. Gap timeouts still use the monotonic clock, so a clock step opens no finding.
 
-**Cost.** A forward step of over `max_verdict_age` costs about one round of `UNKNOWN`, and adds to the ages of failures that began before it. A suspension that stops both clocks counts only once the wall clock is corrected.
+**Cost.** A forward step delays answers ([clock-1](clock-1.md)), and adds to the ages of failures that began before it. A suspension that stops both clocks counts only once the wall clock is corrected.

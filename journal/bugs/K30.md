@@ -1,7 +1,7 @@
 # K30: after an unclean election, a new source agent called lag a loss
 
 - IDs: K30
-- Status: fixed
+- Status: open, fixed unless the election drops only deletes (logs-2)
 - Test: UnnoticedTruncationTest.takesNewEntriesBelowTheOldWatermarkForLag
 
 A model-run review found it. A source agent with neither a checkpoint nor a peer gives a truncated log the ID of the old history. A copy

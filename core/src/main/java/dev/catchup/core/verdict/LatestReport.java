@@ -59,12 +59,17 @@ final class LatestReport {
     AuditResult newResult = report.result();
     hasResult = newResult != null;
     if (newResult != null) {
+      boolean isSuccessor =
+          result != null
+              && resultEpoch == newEpoch
+              && result.round().tableId() == newResult.round().tableId()
+              && result.round().number() <= newResult.round().number();
       result = shareGaps(newResult);
       resultId = newResult.round().computeId();
       resultEpoch = newEpoch;
       sourceAgent = report.sourceAgent();
       headTimeMillis = newResult.progress().headTimeMillis();
-      dateEvidence(call, report.resultAgeMillis(), report.storageCheckedAgeMillis());
+      dateEvidence(call, report.resultAgeMillis(), report.storageCheckedAgeMillis(), isSuccessor);
     }
     Problem problem = report.failure();
     failure =
@@ -94,7 +99,7 @@ final class LatestReport {
       sourceAgent = renewal.sourceAgent();
     }
     headTimeMillis = renewal.headTimeMillis();
-    dateEvidence(call, renewal.resultAgeMillis(), renewal.storageCheckedAgeMillis());
+    dateEvidence(call, renewal.resultAgeMillis(), renewal.storageCheckedAgeMillis(), true);
     return true;
   }
 
@@ -163,9 +168,16 @@ final class LatestReport {
     return new Failure(problem, reportedNanos);
   }
 
-  private void dateEvidence(Call call, long resultAgeMillis, long storageCheckedAgeMillis) {
-    earliestNanos = subtractAge(call.requestNanos(), resultAgeMillis);
+  /** {@code isSuccessor} is whether the result is the previous one, or a later one of its table. */
+  private void dateEvidence(
+      Call call, long resultAgeMillis, long storageCheckedAgeMillis, boolean isSuccessor) {
     latestNanos = subtractAge(call.responseNanos(), resultAgeMillis);
+    if (isSuccessor && latestNanos - earliestNanos < 0) {
+      // The earlier date refutes the age: the agent took a step of its clock for a suspension.
+      latestNanos = call.responseNanos();
+    } else {
+      earliestNanos = subtractAge(call.requestNanos(), resultAgeMillis);
+    }
     isStorageChecked = storageCheckedAgeMillis >= 0;
     storageCheckedNanos = subtractAge(call.requestNanos(), storageCheckedAgeMillis);
   }

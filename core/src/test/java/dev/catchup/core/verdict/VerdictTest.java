@@ -67,6 +67,17 @@ class VerdictTest {
   }
 
   @Test
+  void keepsDateOfEvidenceWhenAgentsClockStepsForward() {
+    monitor.recordResult(buildResult(1, 1));
+
+    monitor.recordReport(OWNER, createReport(VIEW_SHARD, buildResult(1, 2).build(), 600_000));
+
+    assertThat(monitor.getVerdict().status()).isEqualTo(Status.CAUGHT_UP);
+    monitor.advanceMillis(10_000);
+    assertUnknown(Reason.EVIDENCE_EXPIRED);
+  }
+
+  @Test
   void renewsOnlyTheOwnersLatestResult() {
     monitor.recordResult(buildResult(1, 1));
     monitor.advanceMillis(11_000);

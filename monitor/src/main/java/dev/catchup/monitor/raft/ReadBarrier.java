@@ -14,6 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /** Shares one {@link QuorumRead} among all requests that arrived before it began. */
 final class ReadBarrier implements AutoCloseable {
+  private static final Duration COLLECTION_DELAY = Duration.ofSeconds(1);
+
   private static final Logger LOG = LoggerFactory.getLogger(ReadBarrier.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -58,7 +60,12 @@ final class ReadBarrier implements AutoCloseable {
                   OptionalLong.of(sinceNanos), timeout.toNanos(), TimeUnit.NANOSECONDS);
       notifyAll();
     }
-    return nextResult.copy();
+    // A suspension or a clock step has aged all evidence, which the next collection renews.
+    long delayNanos = COLLECTION_DELAY.toNanos();
+    return EvidenceClock.SYSTEM.computeSuspendedNanos(System.nanoTime() - delayNanos) > 0
+        ? nextResult.thenApplyAsync(
+            result -> result, CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS))
+        : nextResult.copy();
   }
 
   /** Returns whether no read has succeeded within the timeout, also if the present one hangs. */

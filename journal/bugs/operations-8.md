@@ -1,6 +1,6 @@
-# repair-toast-1: the repair behind Debezium does not send TOAST values again
+# operations-8: the repair behind Debezium does not send TOAST values again
 
-- IDs: repair-toast-1
+- IDs: operations-8
 - Status: fixed
 - Test: RepairScriptTest.resendsToastValues
 
