@@ -11,7 +11,7 @@
 | [api-5](api-5.md) | B | fixed | ValueEqualityTest.keepsDigitsOfEpochNumberThatExpressionSelects |
 | [api-6](api-6.md) | C | fixed | ShardedSourceTest.normalizesKeyWithoutReadingTablesWhoseKeysHaveOneTextForm, ExplainTest.searchesConvertedKeyAlsoIfAnotherShardHasTypedText |
 | [api-7](api-6.md) | C | fixed | ShardedSourceTest.normalizesKeyWithoutReadingTablesWhoseKeysHaveOneTextForm, ExplainTest.searchesConvertedKeyAlsoIfAnotherShardHasTypedText |
-| [api-8](api-8.md) | C | open, narrowed, and avoidable by an upgrade step | ValueEqualityTest.changesFingerprintOnlyIfExpressionReturnsExactNumbers |
+| [api-8](api-8.md) | C | open, narrowed, and avoidable by an upgrade step | ValueEqualityTest.changesFingerprintOnlyIfExpressionReturnsExactNumbers, InheritedFindingTest.closesAfterTheRepairOfAKeyThatCannotBeHashedAgain |
 | [api-9](api-9.md) | D | fixed | AvroFormatTest.allocatesNoFixedValueThatExceedsItsRecord |
 | [api-10](api-10.md) | E | fixed | FindingCommandsTest.acknowledgesThroughEveryMonitorWithoutChangingVerdict |
 | [api-11](api-1.md) | A | fixed | ExplainTest.reportsLeftOverRecordOfKeyThatAnotherShardHas, ExplainTest.reportsFindingThatOutlivedItsAuditSession |
@@ -41,8 +41,8 @@
 | [connectors-1](connectors-1.md) | A | fixed | HostSelectionTest.refusesFencedPrimaryWhileAnotherHostIsSilent |
 | [connectors-2](connectors-2.md) | B | fixed | ServerEventVerdictTest.reportsRowOfShardThatTheSourceLacks |
 | [connectors-3](connectors-3.md) | E | fixed | the fault case `restart-after-dropped-partition` |
-| connectors-4 | C | open, no fix tried |  |
-| connectors-5 | C | open, no fix tried |  |
+| [connectors-4](connectors-4.md) | C | fixed | RocksDbConnectorTest.keepsDamagedWatermarkAcrossCheckpointOfPreviousRelease, fault case upgrade-damaged-rocksdb |
+| [connectors-5](connectors-5.md) | C | fixed | ServerEventVerdictTest.restoresToastValueOfRowWhoseKeyIsNoUtf8 |
 | [core-1](core-1.md) | A | fixed | RetainedScopeTest.confirmsARecordThatReturnsAfterItsDeleteLeftTheHistory |
 | [core-2](core-2.md) | A | fixed | TtlTest.matchesAlthoughMostRecordsArePurged |
 | [core-3](core-3.md) | A | fixed | RepairProofTest.followsASecondSkippedWriteAndOutlastsAnOutdatedRepair |
@@ -67,6 +67,18 @@
 | [core-22](core-22.md) | D | fixed | CheckpointDirectoryTest.forgetsFailureOfFileThatIsNoLongerWritten |
 | [core-23](core-23.md) | E | fixed | DeviationLimitTest.keepsSessionOnlyIfTimeoutsChange |
 | [core-24](core-24.md) | E | fixed | GapFloodTest.groupsASkippedRunOfASelectiveView |
+| [engines-1](engines-1.md) | B | fixed | SharedCopyVerdictTest.reportsLagAfterRestoreToBeforeMove |
+| [engines-2](engines-2.md) | B | fixed | SharedCopyVerdictTest.reportsLagOfKeyThatReturnsToFormerPartition |
+| [engines-3](engines-3.md) | A | open, fixed unless the copy agent starts without a checkpoint of the damage while that node is down | ReplicaMergerTest.keepsDamageOfAbsentReplicaUntilRewrite, ReplicaMergerTest.keepsDamageOfAbsentReplicaWithoutCheckpoint |
+| [engines-4](engines-4.md) | A | fixed | PlacementTest.keepsRecordInShardOfItsFindingUntilDeleteIsApplied |
+| [engines-5](engines-5.md) | C | open, no fix tried | the fault case `lagging-move-after-retention` (expected to fail) |
+| [engines-6](engines-6.md) | A | fixed | OverwriteTrackerTest.revokesOverwriteThatNewHistoryLacks |
+| [engines-7](engines-7.md) | A | fixed | SharedCopyVerdictTest.findsSkippedReturnWithFormerContent |
+| [engines-8](engines-8.md) | B | fixed | KafkaPipelineTest.blamesNoReplicaForTrimmedSegment |
+| [engines-9](engines-9.md) | B | open, the false finding is fixed, but the key is undecidable until it is written in full | DebeziumTopicCases.completesPlaceholderFromAnotherPartition, PlacementTest.showsOnlyUnexplainedRecordToLaterUndecodableVersion |
+| [engines-10](engines-10.md) | B | open, no fix tried | the fault case `truncate-after-move` (expected to fail) |
+| [engines-11](engines-11.md) | E | open, no fix tried | the fault case `sample-after-move` (expected to fail) |
+| [engines-12](engines-12.md) | A | open, fixed except in the first round after the delete | SharedCopyVerdictTest.verifiesNoPendingDeleteInOtherPartition |
 | [indexes-1](indexes-1.md) | B | fixed | IndexChangeTest.readsShrunkIndexWhoseDocumentsShareSequenceNumbers |
 | [indexes-2](indexes-2.md) | B | fixed | RefreshTest.claimsNoUnlistedWriteThatNestedObjectsOutnumber |
 | [indexes-3](indexes-3.md) | A | fixed | MappingTest.judgesLengthByLimitAtTimeOfWrite |
@@ -80,7 +92,7 @@
 | [indexes-11](indexes-11.md) | A | fixed | ServedIndexTest.stopsReadingDirectoryThatLinkHasLeft |
 | [indexes-12](indexes-12.md) | A | fixed | ServedIndexTest.namesDocumentsBehindTermThatIsOutOfOrder |
 | [indexes-13](indexes-13.md) | B | fixed | ServedIndexTest.ignoresRepeatsOfNumber |
-| [indexes-14](indexes-14.md) | B | open, no fix tried | fault case lucene-old-analyzer |
+| [indexes-14](indexes-14.md) | B | open, the two tokenizers were compared, and no normalization of terms reconciles them | OlderVersionTest.readsEmojiThatLucene90SplitsFromItsSkinTone, fault case lucene-old-analyzer |
 | [indexes-15](indexes-15.md) | A | fixed | RecoveryTest.reflectsWalFileThatRecoveryHasLost |
 | [indexes-16](indexes-16.md) | A | fixed | RecoveryTest.ignoresArchivedWalFilesFromBeforeRestore |
 | [indexes-17](indexes-17.md) | A | fixed | RecoveryTest.reflectsVersionThatSingleDeleteUncovers |
@@ -106,7 +118,7 @@
 | [kafka-11](kafka-11.md) | B | fixed | AvroFormatTest.decodesRecordOnceRegistryKnowsItsSchema |
 | [kafka-12](kafka-12.md) | D | fixed | BacklogCases.fetchesEachBatchOnceForToastLookups |
 | [kafka-13](kafka-12.md) | D | fixed | BacklogCases.fetchesEachBatchOnceForToastLookups |
-| [kafka-14](kafka-14.md) | C | open, no fix tried | none; the fault case `truncated-idle-partition` |
+| [kafka-14](kafka-14.md) | C | fixed | TopicVerdictTest.findsSkippedTruncationInIdlePartition |
 | [kafka-15](kafka-15.md) | D | fixed | DebeziumTopicCases.resumesTableWithMostColumns |
 | [kafka-16](kafka-16.md) | B | fixed | OverwrittenVersionsTest.keepsReleasedVersionsAcrossProjectionsButNotHistories |
 | [kafka-17](kafka-17.md) | E | fixed | PartitionLogTest.forgetsOpenTransactionThatNewLeaderLacks |
@@ -118,14 +130,33 @@
 | [kafka-23](kafka-23.md) | C | fixed | TopicVerdictTest.findsDamageBesideEncodedValue |
 | [load-1](load-1.md) | B | fixed | FindingRuleTest.mergesAFindingWhoseGroupReturnsFromAnOldDisk |
 | [load-2](load-2.md) | C | fixed | ExplainedGapTest.callsNoYoungGapLateThatAnOpenFindingMayCover |
-| load-3 | E | open, no fix tried |  |
+| [load-3](load-3.md) | E | fixed | RestoredRunTest, FindingPlannerTest.trustsNoGroupThatGrewFromAnOldDisk |
 | [load-4](record-11.md) | C | fixed | OrphanAdoptionTest.adoptsARangeFromTheBackupOfAnotherStoreWithoutItsPositions |
 | [load-5](load-5.md) | E | fixed | OperatorRequestTest.listsConcurrentNotesOldestFirst |
+| [logs-1](logs-1.md) | B | open, no fix tried | the fault case `insert-after-truncation` (expected to fail) |
+| [logs-2](logs-2.md) | B | open, no fix tried | the fault case `election-loses-tombstones` (expected to fail) |
+| [logs-3](logs-3.md) | C | open, no fix tried | the fault case `lag-after-truncation` (expected to fail) |
+| [logs-4](logs-4.md) | B | open, no fix tried | the fault case `moved-delete-busy-partition` (expected to fail) |
+| [moves-1](moves-1.md) | B | open, no fix tried | the fault case `both-moves-in-backlog` (expected to fail) |
+| [moves-2](moves-2.md) | E | fixed | UnwitnessedEntryTest.confirmsANoteThatHalfOfTheWitnessesKnowOf |
+| [moves-3](moves-3.md) | A | open, no fix tried | the fault case `two-pending-deletes` (expected to fail) |
+| [moves-4](moves-4.md) | A | open, no fix tried | the fault case `restore-before-return` (expected to fail) |
+| [moves-5](moves-5.md) | A | fixed | PlacementTest.keepsRecordInShardOfSkippedDeleteUntilLaterInsertIsApplied |
+| [moves-6](moves-6.md) | A | fixed | the fault cases `move-with-monitors` and `move-with-monitors-down` |
+| [moves-7](moves-7.md) | C | open, two fixes were rejected by analysis because they bring K16 back; none was implemented | UnwitnessedEntryTest.opensAFindingIfAMonitorStoresEntriesButNoAnnouncement (expected to fail) |
+| [moves-8](moves-8.md) | C | fixed | UnwitnessedEntryTest.waitsForASlowWitnessWhileAMonitorIsDown |
 | [network-1](network-1.md) | A | fixed | the fault case `unreachable-shard-closes-finding` |
 | [network-2](network-2.md) | A | fixed | UnclaimedCopyTest.passesASkipAmongWritesThatOnlyARescanShows |
-| [network-3](network-3.md) | A | open, fixed except in a shared table (`cut-loses-removal-shared`) | UnclaimedCopyTest.confirmsTheLossOfACorrectRecordThatCameAndWentWithinARound |
+| [network-3](network-3.md) | A | fixed | UnclaimedCopyTest.confirmsTheLossOfACorrectRecordThatCameAndWentWithinARound, PlacedRecordsTest.showsItsShardARecordThatWasRemovedBeforeItWasPlaced |
 | [network-4](record-11.md) | C | fixed | OrphanAdoptionTest.adoptsARangeFromTheBackupOfAnotherStoreWithoutItsPositions |
 | [network-5](network-5.md) | E | fixed | AuditedShardTest.leavesOnlyThePresentAgentAfterFailedLookup |
+| [operations-1](operations-1.md) | C | open, fixed for a new projection and for single keys; a range whose key IDs are lost stays open | FindingAdoptionTest, FindingPlannerTest.closesARepairedRangeOfATrimmedLogAfterANewHashSeed |
+| [operations-2](operations-2.md) | D | fixed | RepairScriptTest.movesNoRowOfChildTableToParent |
+| [operations-3](operations-3.md) | D | fixed | RemovedAgentTest.retriesDropOfDurableReaderAfterRestart |
+| [operations-4](operations-4.md) | A | fixed | FindingPlannerTest.closesNoFindingWhoseKeysATrimmedLogMayNotName |
+| [operations-5](operations-5.md) | B | fixed | ReportedSinkCases.auditsRenamedColumnOnceFieldReadsBothNames |
+| [operations-6](recorded-5.md) | C | fixed | IdleShardTest.confirmsASecondLossAfterAMove, confirmsASecondLossAfterANewSnapshot, confirmsASecondLossAfterTheWatermarkFallsBelowTheSnapshot |
+| [operations-7](operations-7.md) | E | fixed | RepairScriptTest.replacesRowsWithGeneratedColumns |
 | [operator-1](operator-1.md) | A | fixed | MembershipTest.replacesTheOnlyMonitor |
 | [operator-2](operator-2.md) | A | fixed | StorageRepairTest.survivingLogPrevailsOverASecondRestore |
 | [operator-3](operator-3.md) | A | fixed | MembershipTest.diskFromBeforeTheGrowthWaitsForTheOtherMonitors |
@@ -157,8 +188,8 @@
 | [postgresql-8](postgresql-8.md) | D | fixed | ServerEventVerdictTest.releasesFeedOfIdleReaderAtShutdown |
 | [postgresql-9](postgresql-9.md) | D | fixed | SlotCleanupTest.dropsOwnSlotOfFormerTableNameButNotThatOfAnotherCluster |
 | [postgresql-10](kafka-15.md) | D | fixed | DebeziumTopicCases.resumesTableWithMostColumns |
-| [postgresql-11](postgresql-11.md) | E | open, no fix tried | the fault case second-slot |
-| postgresql-12 | E | open, no fix tried |  |
+| [postgresql-11](postgresql-11.md) | E | fixed | BackfillTest.rebuildsProjectionWithoutFreeSlot |
+| [postgresql-12](postgresql-12.md) | E | fixed | ContinuousHistoryTest.keepsHistoryThroughRewriteThatClearsInitialValue, RewriteTest |
 | [postgresql-13](postgresql-13.md) | E | fixed | ServerEventVerdictTest.decodesWritesFromBeforeRename |
 | [postgresql-14](postgresql-21.md) | E | fixed | HostSelectionTest.choosesPrimaryByRecoveryState |
 | [postgresql-15](postgresql-15.md) | E | fixed | ServerEventVerdictTest.matchesLowerCaseKeyByName |
@@ -181,7 +212,7 @@
 | [procedures-5](procedures-5.md) | A | fixed | ReloadTest.keepsStateOfTrimmedLogThroughUpgradeAndAddedShards |
 | [procedures-6](record-11.md) | C | fixed | OrphanAdoptionTest.adoptsARangeFromTheBackupOfAnotherStoreWithoutItsPositions |
 | [procedures-7](procedures-7.md) | A | fixed | ReloadTest.reportsProblemUntilNewAgentHasHistoryOfItsPeer |
-| [procedures-8](procedures-8.md) | C | open, the reader keeps its slot now, but resumes only under the same publication | the fault case `added-table-new-publication` |
+| [procedures-8](procedures-8.md) | C | fixed | SlotCleanupTest.continuesHistoryWhenAddedTableNeedsAnotherPublication |
 | [record-12](record-12.md) | D | fixed | HeadClientTest.keepsNewClientAfterLateTimeoutOfClosedClient |
 | [record-2](core-4.md) | A | fixed | RepairProofTest.takesThePositionOfItsKeyInANewHistory |
 | [record-3](kafka-1.md) | A | fixed | SharedCopyVerdictTest.judgesTrimmedKeysInTheirOwnPartition |
@@ -196,11 +227,35 @@
 | [record-10](core-4.md) | C | fixed | RepairProofTest.takesThePositionOfItsKeyInANewHistory |
 | [record-8](record-8.md) | E | fixed | OperatorRequestTest.statesNoCountOfFindingsDuringARebuild |
 | [record-6](operator-11.md) | E | fixed | OperatorRequestTest.storesEveryAcceptedNoteWhileItsFindingCloses |
-| [regressions-1](regressions-1.md) | C | open, fixed for absent and extra records | the fault cases `loss-after-ddl` and `repair-after-ddl` |
+| [recorded-1](recorded-1.md) | A | fixed | FindingPlannerTest.closesAnOrphanByPositionOnlyOnAReadAfterItWasOffered |
+| [recorded-2](recorded-2.md) | A | fixed | FindingPlannerTest.closesAnOrphanByPositionOnlyOnAReadAfterItWasOffered, InheritedFindingTest.keepsAnAdoptedAbsentKeyThatTheSourceDeletesAndInsertsAgain |
+| [recorded-3](recorded-3.md) | B | fixed | IdleShardTest.confirmsNoRecordThatAnEntryBelowTheSnapshotMayExplain |
+| [recorded-4](recorded-4.md) | E | open, assessed; no fix was built | FindingPlannerTest.passesNoNoteOfARepairedExtraRowToAnotherKey |
+| [recorded-5](recorded-5.md) | C | fixed | IdleShardTest.confirmsASecondLossAfterAMove, confirmsASecondLossAfterANewSnapshot, confirmsASecondLossAfterTheWatermarkFallsBelowTheSnapshot |
+| [recorded-6](recorded-6.md) | B | fixed | GapConfirmationTest.restartsTheTimeoutOfAKeyThatWasCorrectDuringAnOutage |
+| [recorded-7](recorded-7.md) | C | fixed | FindingAdoptionTest.adoptsABackupOfAnotherProjection |
+| [regressions-1](regressions-1.md) | C | fixed | UnloggedChangeCheckTest; the fault cases `loss-after-ddl` and `repair-after-ddl`, with their variants `-wrong-row` |
 | [regressions-2](regressions-2.md) | C | fixed | LagOnsetTest.takesNewOnsetForLagThatBeganDuringDowntime |
+| [renames-1](renames-1.md) | B | open, no fix tried | the fault case `added-field` (expected to fail) |
+| [renames-2](renames-2.md) | B | open, no fix tried | the fault case `renamed-added-column` (expected to fail) |
+| [renames-3](renames-3.md) | B | open, no fix tried | the fault case `replaced-optional-column` (expected to fail) |
+| [renames-4](renames-4.md) | B | open, no fix tried | the fault case `renamed-whole-row` (expected to fail) |
+| [renames-5](renames-5.md) | E | open, no fix tried | the fault case `rename-expression` (expected to fail) |
+| [renames-6](renames-6.md) | E | open, no fix tried | the fault case `rewritten-rows` (expected to fail) |
 | [review-1](review-1.md) | B | fixed | ValueEqualityTest.restoresOnlyDecimalThatExpressionSelects |
 | [review-2](review-1.md) | E | fixed | ValueEqualityTest.restoresOnlyDecimalThatExpressionSelects |
 | [review-3](review-3.md) | C | fixed | RecordExplainerTest.appliesKeyOfReleasedAgentToAllShards |
+| [scrubs-1](scrubs-1.md) | C | fixed | MappingTest.probesFieldsOfNestedObjectsWithoutExpensiveQueries |
+| [scrubs-2](scrubs-2.md) | B | fixed | MappingTest.acceptsWhatTheMappingOfMultiFieldOmits |
+| [scrubs-3](scrubs-3.md) | B | fixed | MappingTest.acceptsNestedValueThatWasIndexedBeforeIgnoreAboveWasLowered |
+| [scrubs-4](scrubs-4.md) | C | fixed | ReplicaMergerTest.keepsRestoredDamageOnlyUntilReplicaIsReplaced |
+| [scrubs-5](scrubs-5.md) | D | fixed | PageCacheTest.doesNotContinueReadaheadOfAnotherReader |
+| [slots-1](slots-1.md) | A | open, no fix tried | the fault case `promotion-during-long-write` (expected to fail) |
+| [slots-2](slots-2.md) | B | open, no fix tried | the fault case `backfilled-column` (expected to fail) |
+| [slots-3](slots-3.md) | B | open, no fix tried | the fault case `readded-column` (expected to fail) |
+| [slots-4](slots-4.md) | E | open, no fix tried | the fault case `retyped-column` (expected to fail) |
+| [slots-5](slots-5.md) | C | open, no fix tried | the fault case `crash-after-publication-switch` (expected to fail) |
+| [slots-6](slots-6.md) | E | open, no fix tried | the fault case `crash-after-rewrite` (expected to fail) |
 | [stores-1](stores-1.md) | A | fixed | HostSelectionTest.leavesFormerPrimaryAndNeverReturns |
 | [stores-2](stores-1.md) | A | fixed | HostSelectionTest.leavesFormerPrimaryAndNeverReturns |
 | [stores-3](stores-3.md) | B | fixed | HostSelectionTest.discardsSubscriptionWatermarkOfLostWal |
@@ -208,7 +263,7 @@
 | [stores-5](stores-5.md) | C | fixed | CombinedWatermarkSourceTest.readsOtherServersWhileOneHangs |
 | [stores-6](stores-6.md) | C | fixed | HttpWatermarkConnectorTest.isolatesFailureOfOneShard |
 | [stores-7](stores-7.md) | A | fixed | SubscriberVerdictTest.followsOriginOfDisabledSubscription |
-| [stores-8](stores-8.md) | A | open, the finding now stays open with its note, but the new shard's finding lacks that note | RepairProofTest.keepsARemovedKeyUntilNoOtherShardLacksIt |
+| [stores-8](stores-8.md) | A | fixed | RepairProofTest.keepsARemovedKeyUntilNoOtherShardLacksIt, FindingPlannerTest.passesEachNoteOnceToTheFindingOfAMovedKey |
 | [stores-9](stores-9.md) | C | fixed | MovedRowVerdictTest.findsLostRowWhileOtherTableIsUnreadable |
 | [stores-10](stores-10.md) | A | fixed | DefaultSettingsTest.findsFlushedLossOfVerifiedRecordWithoutWal |
 | [stores-11](stores-11.md) | B | fixed | fault case example-plugin-locale |
@@ -222,121 +277,136 @@
 | [tools-8](tools-8.md) | C | fixed | FindingRuleTest.keepsTheFirstSeenTimeOfAKeyThatAnotherSeedRenumbers |
 | [tools-9](tools-9.md) | E | fixed | CertificateValidityTest.refusesAKeyOnACurveThatNoHandshakeSupports |
 | [tools-10](tools-10.md) | E | fixed | ClientCommandsTest.triesTheNextMonitorIfOneLacksTheViewOrTheToken |
-| tools-11 | E | open, no fix tried |  |
+| [tools-11](tools-11.md) | E | fixed | FindingPlannerTest.opensNoFindingFromAReadDuringAPause, ThrottleEndpointTest.keepsAPauseThroughARestartUntilItIsLifted |
 | [tools-12](postgresql-8.md) | C | fixed | ServerEventVerdictTest.releasesFeedOfIdleReaderAtShutdown |
 | [tools-13](tools-13.md) | E | fixed | ConfigWatcherTest.loadsTheFileAgainAfterItsModeChanges |
 | [K1](kafka-1.md) | A | fixed | SharedCopyVerdictTest.judgesTrimmedKeysInTheirOwnPartition |
 | [K2](K2.md) | A | fixed | AmbiguousLagTest.takesAKeyForUndecidableWhoseSupersededTombstoneWasRemoved |
 | [K3](K3.md) | A | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
-| K4 | A | open, no fix tried |  |
+| [K4](K4.md) | A | open, fixed for the status of a record that is older than `gap_timeout` | UnclaimedCopyTest.callsASkipOverdueThatNoLaterWritePasses, IndistinguishableHistoriesTest.explainsNoLostRecordAsLateWithANewGapTable (expected to fail) |
 | [K5](K5.md) | A | fixed | UnclaimedCopyTest.callsASkipOverdueThatNoLaterWritePasses |
 | [K6](K6.md) | A | impossible to fix | UnloggedChangeTest.reflectsATrailingWriteWithoutWalBeforeItsFlush |
 | [K7](K7.md) | A | fixed | RecoveryTest.readsWalBehindDamageThatResemblesItsEnd |
-| [K8](K8.md) | A | open, no fix tried | KafkaLogFilesTest.reportsFlippedBitInOverwrittenRecord |
-| K9 | A | open, no fix tried |  |
-| [K10](K10.md) | A | open, no fix tried | MappingTest.findsValueThatOnlyMultiFieldLacks |
+| [K8](K8.md) | A | fixed | KafkaLogFilesTest.reportsFlippedBitInOverwrittenRecord, KafkaLogFilesTest.reportsLostBatchWithoutLiveRecordUntilRepair |
+| [K9](K9.md) | A | open, fixed for Kafka, RocksDB and Lucene; no query reads a PostgreSQL page behind `shared_buffers` | ScrubCoverageTest.findsDamagedFileWhosePageIsCached, KafkaLogFilesTest.findsDamageInEitherDiskOrCache, PageCacheTest.omitsEntriesThatAreDamagedOnEitherSide, ScrubberTest.requestsReopenOfFileThatDiffersOnlyInPageCache |
+| [K10](K10.md) | A | open, fixed for OpenSearch multi-fields, nested fields and over 1,000 fields; a query per value was tried and is 80 times too costly | MappingTest.findsTextWhoseTermsAnEarlierAnalyzerHasWritten, ScrubCoverageTest.findsRowThatAnIndexLacks |
 | [K11](postgresql-2.md) | A | fixed | ServerEventVerdictTest.reportsFailingSourceScrubAndStillFindsLoss |
-| K12 | A | open, no fix tried |  |
+| [K12](K12.md) | A | not a bug | none |
 | [K13](K13.md) | A | fixed | EvidenceClockTest.addsEachSuspensionToTheAgeOfEarlierEvidenceOnly |
 | [K14](core-1.md) | A | fixed | RetainedScopeTest.confirmsARecordThatReturnsAfterItsDeleteLeftTheHistory |
-| K15 | A | open, no fix tried |  |
-| [K16](K16.md) | A | open, fixed for notes; a finding can still lose its ID | OperatorRequestTest.confirmsNoNoteThatOneOldDiskCouldLose |
-| K17 | A | open, no fix tried |  |
+| [K15](K15.md) | A | open, the record was not kept; not reproduced | none: no cause or trigger is known |
+| [K16](K16.md) | A | fixed | OperatorRequestTest.confirmsNoNoteThatOneOldDiskCouldLose, UnwitnessedEntryTest.opensAFindingOnlyIfEveryMonitorKnowsOfIt, RecoveryRuleTest.trustsNoWitnessWhoMissedAnEntryThatWasAnnouncedToTheMonitors |
+| [K17](K17.md) | A | open, impossible only if the agents lose their disks too; copies on the agents were not tried | TotalLossTest.keepsANoteWithoutABackup |
 | [K18](operator-4.md) | A | fixed | StoredFormatTest.writesVersionsThatEarlierReleasesRefuse |
 | [K19](K19.md) | A | fixed | FindingRuleTest.passesTheNotesToAllOfSeveralHundredHeirs |
 | [K20](K2.md) | B | fixed | AmbiguousLagTest.takesAKeyForUndecidableWhoseSupersededTombstoneWasRemoved |
-| K21 | B | open, no fix tried |  |
-| [K22](simulation-1.md) | B | open, reproduced | SimulationTest, one test for each ID (expected to fail) |
-| K23 | B | open, no fix tried |  |
-| [K24](K24.md) | B | open, no fix tried | none; two attempts did not show it reliably |
-| [K25](K25.md) | B | impossible to fix | PlacementTest.placesRecord |
+| [K21](K21.md) | B | open, no fix found that keeps prompt findings for ordinary damage | IndistinguishableHistoriesTest.confirmsNoReplayOfAVersionFromBeforeTheHistory (expected to fail) |
+| [K22](K22.md) | B | impossible to fix | UnclaimedCopyTest.infersNoProgressFromTheRepairOfDamagedRecords; SimulationTest.infersNoWatermarkAheadOfWorkers and infersNoWatermarkFromBacklogThatIsCopiedByHand (expected to fail) |
+| [K23](K23.md) | B | open, the search by timestamp no longer gives up, but a batch without a follower or a new timestamp stays hidden | ReplicatedTopicCases.findsHiddenBatchWithoutFollowerOrNewTimestamp, ReplicatedTopicCases.findsHiddenBatchAfterClockStep |
+| [K24](K24.md) | B | open, fixed only while the old partition is idle (logs-4), and one source agent follows both | CrossShardDeletesTest.keepsTheDeleteOfAVersionThatAnotherAgentFollows, CrossShardDeletesTest.keepsOnlyTheDeleteOfAnEarlierLiveVersion |
+| [K25](K25.md) | B | open, impossible only if no agent saw the order of the writes; within `KeyHolder.TOLERANCE_MILLIS` that order is unused, and no fix was tried | ProducerClockTest.overwritesEarlierVersionDespiteSlowProducerClock (expected to fail) |
 | [K26](K26.md) | B | fixed | RocksDbConnectorTest.takesNoStoredPositionAsProofOfEarlierWrites |
-| K27 | B | open, no fix tried |  |
-| K28 | B | open, no fix tried |  |
-| K29 | B | open, no fix tried |  |
-| K30 | B | open, no fix tried |  |
-| [K31](K31.md) | B | open, narrowed by the fix of indexes-2 | RefreshTest.claimsNoUnlistedWriteThatNestedObjectsOutnumber |
-| K32 | B | open, no fix tried |  |
-| K33 | B | open, no fix tried |  |
-| [K34](K38.md) | B | open, assessed; needs the protocol and checkpoints of 6105ff6 | fault case manual/upgrade-from-first-release |
-| [K35](K35.md) | C | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
-| [K36](simulation-1.md) | C | open, reproduced | SimulationTest, one test for each ID (expected to fail) |
-| K37 | C | open, no fix tried |  |
-| [K38](K38.md) | C | open, assessed; needs the protocol and checkpoints of 6105ff6 | fault case manual/upgrade-from-first-release |
-| [K39](K38.md) | C | open, assessed; needs the protocol and checkpoints of 6105ff6 | fault case manual/upgrade-from-first-release |
-| K40 | C | open, no fix tried |  |
-| K41 | C | open, no fix tried |  |
-| K42 | C | open, no fix tried |  |
-| K43 | C | open, no fix tried |  |
-| K44 | C | open, no fix tried |  |
-| K45 | C | open, no fix tried |  |
-| K46 | C | open, no fix tried |  |
-| K47 | C | open, no fix tried |  |
-| K48 | C | open, no fix tried |  |
+| [K27](K27.md) | B | impossible to fix | IndistinguishableHistoriesTest.confirmsNoEntryThatAWorkerStillHolds (expected to fail) |
+| [K28](K28.md) | B | impossible to fix | IndistinguishableHistoriesTest.confirmsNoLateVersionOfARowThatChangedBackBeforeTheSnapshot (expected to fail) |
+| [K29](K29.md) | B | open, impossible only for a shard that was never idle; remembering repeated `watermark_ahead_of_source` was not tried | IndistinguishableHistoriesTest.confirmsNoEntryAtAnUndeclaredNextToReadCursor (expected to fail) |
+| [K30](K30.md) | B | open, fixed unless the election drops only deletes (logs-2) | UnnoticedTruncationTest.takesNewEntriesBelowTheOldWatermarkForLag |
+| [K31](K31.md) | B | open, narrowed twice; no statistic tells the remaining case from a searchable delete | RefreshTest.claimsNoUnlistedWriteThatFollowsRefreshWithinOneRound |
+| [K32](K32.md) | B | not a bug | none |
+| [K33](K33.md) | B | open, fixed for a Kafka batch that another replica serves; the rest for Lucene is impossible to fix | DamagedSegmentTest.namesNoDocumentByTheFooterChecksumAlone, KafkaLogFilesTest.namesNoIntactRecordWithoutAnotherReplica, KafkaPipelineTest.namesNoIntactRecordWhenSeveralFlipsImitateOne |
+| [K34](K34.md) | B | impossible to fix | FindingPlannerTest.isNotMissingForAFindingThatOnlyLagOpened |
+| [K35](K35.md) | C | open, fixed unless the history lacks a version that the new content may be | SimulationTest.keepsEveryInvariantForEarlierFailures; SimulationTest.keepsAgeOfGapWhoseContentChangesAtRewind (expected to fail) |
+| [K36](K36.md) | C | open, two causes fixed; removals beyond half of the key limit are still forgotten | UnclaimedCopyTest.confirmsALossFromABackupWithFewerRoundsThanTheNewTable, VerdictTest.asksForAllReportsAgainIfItDroppedOneBeforeTheAssignment, SimulationTest.reportsRemovalsBeyondTheKeyLimit (expected to fail) |
+| [K37](K37.md) | C | impossible to fix | IndistinguishableHistoriesTest.confirmsALossAfterEveryGapTableWasLost (expected to fail) |
+| [K38](K38.md) | C | open, the pause is `UNKNOWN`; ending it needs the protocol and checkpoints of 6105ff6 | ProtocolVersionTest.auditsWithANodeOfTheFirstRelease |
+| [K39](K39.md) | C | open, inherited findings now cover their earlier positions; a key without one gets the snapshot's | FindingPlannerTest.coversTheEarlierPositionsOfKeysThatANewTableFindsInASnapshot, InheritedFindingTest.coversTheEntryOfAKeyThatIsFirstFoundAfterASnapshot |
+| [K40](K40.md) | C | open, impossible only for findings that are already stored; storing the key IDs with a finding was not tried | VerdictTest.closesARepairedRangeOfALostTableBesideAnOverdueKey (expected to fail) |
+| [K41](K41.md) | C | open, the record was not kept; not reproduced | none: no cause or trigger is known |
+| [K42](K42.md) | C | open, seen again; no fix tried | `floods.yaml` on one core; no expected failure, since it depends on CPU time |
+| [K43](K43.md) | C | open, not rerun on one core; no fix tried | `network-faults.yaml` and `bit-flips.yaml` on one core; no expected failure, since it depends on CPU time |
+| [K44](K44.md) | C | open, a test shows the likely cause; no fix was built | SynchronizationTest.datesNoEntryBeforeItsCommitByASlowBroker (expected to fail) |
+| [K45](K45.md) | C | open, the scrub now makes up for a scan of up to 44 s; the scan still blocks the store's rounds | ScrubTest.rereadsOnlyTheEntriesNearADamagedBlock |
+| [K46](K46.md) | C | not a bug | ScrubScheduleTest.advisesLongerPeriodIfStoreIsTooSlow |
+| [K47](K47.md) | C | impossible to fix | IndistinguishableHistoriesTest.confirmsASkipInAnIdleStoreThatMayHideWrites (expected to fail) |
+| [K48](K48.md) | C | open, fixed unless narrowing never reaches the lost key | GapFloodTest.confirmsALossWhileTrailingKeysFillTheTableAndItsSample, GapFloodTest.confirmsALossAboveCompactedEntriesThatOnlyNarrowingShows (expected to fail) |
 | [K49](core-13.md) | C | fixed | LargeBackupTest.prefersItsFileToANewerBackup |
-| K50 | C | open, no fix tried |  |
-| K51 | C | open, no fix tried |  |
-| K52 | C | open, no fix tried |  |
-| [K53](K53.md) | C | open, reproduced | TtlTest.callsWrongContentOfAnExpiredRecordCorruptWhileItsHistoryIsKept |
-| [K54](K54.md) | D | open, fixed for old disks on a minority | RecoveryRuleTest.recognizesALogWhoseTermNoRecoveredMonitorKnows |
+| [K50](K50.md) | C | impossible to fix | IndistinguishableHistoriesTest.confirmsDamageInACopyThatIsBehindTheSnapshot (expected to fail) |
+| [K51](K51.md) | C | open, not reproduced; no fix tried | generated scenario 113 on busy cores; no expected failure, since it depends on CPU time |
+| [K52](K52.md) | C | open, two fixes were considered; none was built | SourceShardCodecTest.addsDowntimeToCommitAgesAlthoughWallClockSteppedBack (expected to fail) |
+| [K53](K53.md) | C | fixed | TtlTest.callsWrongContentOfAnExpiredRecordCorruptWhileItsHistoryIsKept |
+| [K54](K54.md) | D | impossible to fix once every monitor has stopped; fixed while one keeps running | TotalLossTest.keepsItsLogIfOutrankingDisksReturnOnAMajority, RecoveryRuleTest.suspectsALossIfAStartingLogOutranksTheLeader, RecoveryRuleTest.keepsTheLaterLogWithTheLowerTermAfterARestartOfEveryNode |
 | [K55](operator-7.md) | D | fixed | StorageRepairTest.appendsAgainAfterTheEndOfAFileIsDamaged |
 | [K56](K56.md) | D | fixed | DeadConnectionTest.electsALeaderAfterTheConnectionsOfBothVotersWentSilent |
 | [K57](K57.md) | D | fixed | FatalErrorHandlerTest.stopsAProcessWhoseHeapStaysExhausted |
 | [K58](K58.md) | D | open, a run of 23 minutes could not tell slow growth from warm-up |  |
-| K59 | D | open, no fix tried |  |
+| [K59](K59.md) | D | open, no fix is known with the documented privileges | ServerSafetyTest.keepsSharedBuffersWhileReadingToastValues |
 | [K60](postgresql-9.md) | D | fixed | SlotCleanupTest.dropsOwnSlotOfFormerTableNameButNotThatOfAnotherCluster |
-| K61 | D | open, no fix tried |  |
-| [K62](K62.md) | D | open, fixed for a throttled RocksDB reader | RecoveryTest.releasesDeletedWalFilesWhileIdle |
+| [K61](K61.md) | D | open, no fix tried | PacedReadTest.keepsTheBudgetWhileTheSlotRetainsWal |
+| [K62](K62.md) | D | open, fixed for a throttled RocksDB reader; a stopped process can close nothing | MergedSegmentTest.holdsNoDeletedFileBetweenReads |
 | [K63](K63.md) | D | fixed | HistoryTrimmerTest.releasesHistoryOfSilentCopyOnlyAfterSizeLimitHasPassedIt |
 | [K64](K64.md) | D | fixed | CertificateValidityTest.refusesARemovedMonitorOnItsOpenConnection |
-| [K65](K65.md) | D | open, assessed |  |
-| [K66](K66.md) | D | open, assessed; no secret default is possible |  |
-| K67 | E | open, no fix tried |  |
-| K68 | E | open, no fix tried |  |
-| K69 | E | open, no fix tried |  |
-| [K70](K70.md) | E | open, narrowed; heirs of a range are still chosen by position | FindingRuleTest.passesNoNoteToAFindingOutsideTheRange |
+| [K65](K65.md) | D | open, assessed | OperatorRequestTest.refusesAPauseWithoutCredentialsIfTheFileHasNoSecurity |
+| [K66](K66.md) | D | open, assessed; no secret default is possible | ConfigLoaderTest.hasADefaultHashSeedThatTheClusterNameDoesNotReveal |
+| [K67](K67.md) | E | open, measured by part; smaller and paced scrub fetches were tried and do not reach 5% | none in CI, which cannot time writes; `catchup testbed latency` shows it on an idle machine |
+| [K68](K67.md) | E | open, measured by part; smaller and paced scrub fetches were tried and do not reach 5% | none in CI, which cannot time writes; `catchup testbed latency` shows it on an idle machine |
+| [K69](K67.md) | E | open, measured by part; smaller and paced scrub fetches were tried and do not reach 5% | none in CI, which cannot time writes; `catchup testbed latency` shows it on an idle machine |
+| [clients-24](clients-24.md) | C | fixed | UnresolvedPathTest.acceptsFieldThatOnlyShardOfOtherAgentsHas |
+| [clients-25](clients-25.md) | E | fixed | ScrapeIsolationTest.servesMetricsWhileTheQueueOfListsIsFull |
+| [K70](K70.md) | E | open, narrowed; the heirs of a range whose keys no table holds are still chosen by position | FindingRuleTest.passesNoNoteToAFindingOutsideTheRange, FindingPlannerTest.passesNoNoteToAnotherKeyInsideTheRange |
 | [K71](K71.md) | E | fixed | RecheckTest.namesSuccessorOfMergedFinding |
-| K72 | E | open, no fix tried |  |
+| [K72](K72.md) | E | open, seen again; no fix tried | `ledgerfield-failures.yaml`; no expected failure, since it depends on CPU time |
 | [K73](K73.md) | E | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [K74](K73.md) | E | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [K75](K73.md) | E | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
-| K76 | E | open, no fix tried |  |
-| K77 | E | open, no fix tried |  |
-| K78 | E | open, no fix tried |  |
+| [K76](K76.md) | E | open, seen again; no fix tried | ScenarioIT on an overloaded machine; no expected failure, since it depends on CPU time |
+| [K77](K77.md) | E | fixed | AmbiguousLagTest.takesAKeyForUndecidableWhoseSupersededTombstoneWasRemoved |
+| [K78](K78.md) | E | open, the race in SourceSnapshotTest is fixed; the failure of ConcurrentWriterTest did not recur | SourceSnapshotTest.keepsKindsAndPositionsOfFindings; no expected failure, since no trigger is known |
 | [K79](K79.md) | C | fixed | SourceSnapshotTest.keepsKindsAndPositionsOfUnconfirmedGaps, keepsKindsAndPositionsOfFindings |
-| K80 | E | open, no fix tried |  |
-| K81 | E | open, no fix tried |  |
-| K82 | E | open, no fix tried |  |
-| K83 | E | open, no fix tried |  |
-| K84 | E | open, no fix tried |  |
+| [K80](K80.md) | E | open, shown by a test; no fix tried | CheckerTest.rejectsFindingOfIntactKeyAfterBitFlipInAnotherKey (expected to fail) |
+| [K81](K81.md) | E | open, shown by a test; no fix tried | CheckerTest.rejectsFindingOfWrongKind (expected to fail) |
+| [K82](K82.md) | E | open, one tolerance was measured; none was removed | none: the checker runs only on a recorded run |
+| [K83](K83.md) | E | open, three of the twelve new seeds ran; two passed only after rules of the checker were replaced | `testing/independent-check`, seeds 3001 to 3003; no expected failure, since this is missing coverage |
+| [K84](K84.md) | E | open, only `standby.yaml` was added to ScenarioIT | ScenarioIT.passesScenario; no expected failure, since this is missing coverage |
 | [K85](K85.md) | E | open, the wait for a peer that does not answer is now 6 s instead of 15 s | TransferRequestTest.stopsWaitingAfterSecondUnansweredCall |
-| K86 | E | open, no fix tried |  |
-| K87 | E | open, no fix tried |  |
-| K88 | E | open, no fix tried |  |
-| K89 | E | open, no fix tried |  |
-| K90 | E | open, no fix tried |  |
-| K91 | E | open, no fix tried |  |
-| K92 | E | open, no fix tried |  |
-| K93 | E | open, no fix tried |  |
-| K94 | E | open, no fix tried |  |
-| K95 | E | open, no fix tried |  |
-| K96 | E | open, no fix tried |  |
+| [K86](K86.md) | E | not a bug | BacklogCases.chargesHeadersToReadBudget |
+| [K87](K87.md) | E | open, a lost first segment is now found, but `kafka-log` has no verdict after real retention | KafkaPipelineTest.auditsReplicaThatRetentionHasTrimmed, KafkaPipelineTest.findsLostFirstSegmentThatIsTooYoungForRetention |
+| [K88](K88.md) | E | not a bug | KafkaSourceTest.stopsAtBatchWithFlippedBaseOffset |
+| [K89](K89.md) | E | not a bug | DebeziumTopicCases.failsEveryShardAfterTruncationWithoutLsn |
+| [K90](K90.md) | E | not a bug | ReportedSinkCases.namesColumnThatVolatileDefaultFilled |
+| [K91](K91.md) | E | not a bug | ScrubScheduleTest.advisesHigherRateOnlyIfLimitDelaysScrub |
+| [K92](K45.md) | E | open, the scrub now makes up for a scan of up to 44 s; the scan still blocks the store's rounds | ScrubTest.rereadsOnlyTheEntriesNearADamagedBlock |
+| [K93](K93.md) | E | not a bug | WriterSettingsTest.refusesAnotherComparator, WriterSettingsTest.refusesPlainTables, RocksDbConnectorTest.refusesBlobFiles |
+| [K94](K94.md) | E | open, no fix tried in code, because auditing such a shard could close true findings | DamagedSegmentTest.auditsOtherSegmentsDespiteUnattributedDamage |
+| [K95](K95.md) | E | impossible to fix | IndistinguishableHistoriesTest.callsTotalDamageAtTheInstallationCorrupt (expected to fail) |
+| [K96](K96.md) | E | open, no fix tried | PostgresSourceTest.completesToastValueThatWasReplacedAfterKeyUpdate |
 | [K97](K97.md) | E | not a bug | RecoveryTest.withholdsTheViewShardsOfAnAbsentAgentWhenEveryDiskLostTheirFindings |
 | [K98](K98.md) | E | fixed | ServerEventVerdictTest.readsBytesThatAreNoUtf8 |
-| K99 | E | open, no fix tried |  |
+| [K99](K99.md) | E | open, the record was not kept; not reproduced | none: the order of the faults is not known exactly |
+| [record-15](record-15.md) | C | fixed | ExplainedGapTest.statesTheAgeOfThePendingWriteAsTheLagOfAYoungGap, callsNoGapLateThatANewTableFoundAtFirst |
+| [record-16](record-16.md) | C | not a bug | PendingWatermarksTest.withholdsWatermarkUntilItsWritesAreVisible |
 | [web-1](web-1.md) | D | fixed | ScenarioIT.printsThreeAnswersInDemo |
 | [web-2](web-2.md) | C | fixed | WebUiScreensTest.blamesOnlyTheLinkThatFailedForUnknownKey |
 | [web-3](web-2.md) | C | fixed | WebUiScreensTest.blamesOnlyTheLinkThatFailedForUnknownKey |
 | [web-4](web-4.md) | A | fixed | WebUiScreensTest.marksRecordOutdatedWithinMaxVerdictAge |
 | [web-5](web-5.md) | C | fixed | WebUiScreensTest.keepsDraftOfClosedFindingAndDropsFilterOfLeftPage |
-| [web-6](web-6.md) | C | fixed | VerdictTest.keepsAgeOfFailureAcrossRestartOfCopyAgent, LagOnsetTest.keepsOnsetOfLagAcrossRestart |
+| [web-6](web-6.md) | C | fixed | VerdictTest.keepsAgeOfFailureAcrossRestartOfCopyAgent, LagOnsetTest.keepsOnsetOfLagAcrossRestart, IncidentPagesTest |
 | [web-7](web-5.md) | E | fixed | WebUiScreensTest.keepsDraftOfClosedFindingAndDropsFilterOfLeftPage |
-| [web-8](web-8.md) | E | fixed | IncidentsTest.listsOnlyFindingsAndViewShardsOfOneIncident, WebUiTest.filtersAndPagesThroughManyViewShardsAndFindings |
+| [web-8](web-8.md) | E | fixed | IncidentsTest.listsOnlyFindingsAndViewShardsOfOneIncident, WebUiTest.filtersAndPagesThroughManyViewShardsAndFindings, IncidentPagesTest.listsOneOfTwoOutagesAlsoAfterARestartOfTheAgent |
 | [postgresql-28](postgresql-28.md) | B | fixed | DurableSlotTest.statesNoHeadFromLostCommitsAfterRestore |
+| [postgresql-29](postgresql-29.md) | B | fixed | HostSelectionTest.keepsSlotAndHistoryOfPrimaryThatTakesWritesAfterPromotion |
 | [indexes-27](indexes-27.md) | A | fixed | ServedIndexTest.refusesLiveDocumentOfShardThatTheSourceLacks |
-| [indexes-28](indexes-28.md) | A | open, only scans after every compaction would find it | RecoveryTest.reflectsSingleDeleteThatWasFlushedBeforeFirstRead |
+| [indexes-28](indexes-28.md) | A | fixed | RecoveryTest.reflectsSingleDeleteThatWasFlushedBeforeFirstRead, SingleDeleteTest, fault case rocksdb-unread-single-delete |
 | [agent-1](agent-1.md) | D | fixed | PeriodicThreadTest.continuesAfterStepSetsInterruptFlagOrIsInterrupted |
 | [api-12](api-12.md) | E | fixed | ResponseBudgetTest.refusesPostOnlyBeforeItRuns |
 | [api-13](api-6.md) | A | fixed | ShardedSourceTest.normalizesKeyWithoutReadingTablesWhoseKeysHaveOneTextForm, ExplainTest.searchesConvertedKeyAlsoIfAnotherShardHasTypedText |
-| [simulation-1](simulation-1.md) | A | open, reproduced | SimulationTest, one test for each ID (expected to fail) |
-| [simulation-2](simulation-1.md) | C | open, reproduced | SimulationTest, one test for each ID (expected to fail) |
+| [simulation-1](simulation-1.md) | A | fixed | GapOwnershipTest.keepsAKeyInItsListedGroupWhenANewerBackupArrivesLate |
+| [simulation-2](simulation-2.md) | C | fixed | HistoryTrimmerTest.keepsHistoryForCopyWithoutReportUntilSizeLimit |
+| [simulation-3](simulation-3.md) | C | fixed | RepairProofTest.takesARemovalAfterASnapshotForARepairOnlyIfTheRecordOutlastedIt, UnclaimedCopyTest.movesAFindingToTheEntryOfItsKeyInANewHistoryThatTheCopyIsBehind |
+| [snapshot-1](snapshot-1.md) | B | open, absent records are judged at the snapshot and present ones at the watermark | IdleShardTest.confirmsNoDeleteThatWasUndoneBelowTheSnapshot, IdleShardTest.confirmsACorruptRecordWithoutAPosition (both expected to fail) |
+| [simulation-4](simulation-4.md) | C | open, fixed only for an extra record that outlasts the snapshot (simulation-3) | SimulationTest.closesFindingOfKeyThatBothSidesDeletedBeforeSnapshot (expected to fail) |
+| [simulation-5](simulation-5.md) | C | open, the only fix found makes more positions inexact | SimulationTest.namesNoEntryThatUnseenVersionOverwrote (expected to fail) |
+| [simulation-6](simulation-6.md) | B | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures (seeds 729951, 789902, 790235) |
+| [simulation-7](simulation-7.md) | C | fixed | VerdictTest.listsKeysThatJoinAGroupFromAnOldDiskBeyondItsFinding |
+| [simulation-8](simulation-8.md) | E | open, no fix tried | SimulationTest.keepsLastRiseThroughRestart (expected to fail) |
+| [simulation-9](simulation-9.md) | C | open, no fix tried | SimulationTest.countsKeysOfRestoredGroupInNewHistory (expected to fail) |
+| [clock-1](clock-1.md) | E | fixed | VerdictTest.keepsDateOfEvidenceWhenAgentsClockStepsForward; for a monitor's clock only `node-faults.yaml` |
+| [operations-8](operations-8.md) | C | fixed | RepairScriptTest.resendsToastValues |
