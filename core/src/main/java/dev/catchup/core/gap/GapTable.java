@@ -224,7 +224,7 @@ public final class GapTable {
       changeCount++;
     }
     for (KeyState state : keys.states()) {
-      recordState(state, isHeld.test(state), read);
+      recordState(state, isHeld.test(state), read, isNewHistory);
     }
     if (isNewHistory || keys.states().stream().anyMatch(PositionReset::isUnknownKey)) {
       PositionReset.abandonUnknownKeys(rows, groups, coverage, isNewHistory, mayHaveMoved);
@@ -395,16 +395,17 @@ public final class GapTable {
     }
   }
 
-  private void recordState(KeyState state, boolean isHeld, StoreRead read) {
+  private void recordState(KeyState state, boolean isHeld, StoreRead read, boolean isNewHistory) {
     TrackedKey row = rows.findRow(state.getKey());
     if (row == null) {
       TrackedKey sampled = overflow.getSample().findRow(state.getKey());
       row = sampled == null ? null : sampled.withGapStage(Stage.RESTORED);
     }
     if (row != null) {
+      KeyState next = isNewHistory ? state : row.addRemovedTombstoneTo(state);
       rows.putRow(
           new TrackedKey(
-              isHeld ? state : row.state(), isHeld, row.gap(), row.facts().addRemoval(state)));
+              isHeld ? next : row.state(), isHeld, row.gap(), row.facts().addRemoval(state)));
     } else if (state.type() != KeyState.Type.CORRECT
         || state.hasTrait(KeyState.Trait.OLDEST_PENDING)) {
       // A state of another record decides nothing, but the row makes the next round correct it.

@@ -134,6 +134,28 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
         : !gap.hasGroup() && state.type() == KeyState.Type.CORRECT;
   }
 
+  /**
+   * Adds to {@code next} that the log has lost the tombstone of the same held record. A new session
+   * has not asked the log yet, and its source agent may never have read that tombstone. An entry
+   * that is seen in the log ends this, since its state has no trait of the log.
+   */
+  KeyState addRemovedTombstoneTo(KeyState next) {
+    boolean isSameTombstone =
+        next.held().fingerprint() == state.held().fingerprint()
+            && (next.hasTrait(KeyState.Trait.SUPERSEDED_DELETE)
+                || (next.validUntil() <= state.validUntil()
+                    && next.position() >= state.position()));
+    boolean mayBeRemoved =
+        next.hasTrait(KeyState.Trait.LOG_UNCHECKED)
+            || next.hasTrait(KeyState.Trait.LOG_REMOVED)
+            || next.hasTrait(KeyState.Trait.BEFORE_HISTORY);
+    return gap == null && isEntryRemoved() && isSameTombstone && mayBeRemoved
+        ? next.addTraits(
+            KeyState.Trait.SUPERSEDED_DELETE.getMaskIf(true)
+                | KeyState.Trait.LOG_REMOVED.getMaskIf(true))
+        : next;
+  }
+
   private @Nullable GapStatus findStatus(GapRule rule, boolean hasStoredWatermark) {
     if (gap != null && gap.hasGroup()) {
       return gap.stage() == Gap.Stage.CONFIRMED ? GapStatus.CONFIRMED : GapStatus.UNCONFIRMED;

@@ -14,6 +14,8 @@ import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CompactedLogTest {
   @Test
@@ -124,6 +126,48 @@ class CompactedLogTest {
     assertThat(fixture.runRounds(50).gaps().groups())
         .extracting(GapGroup::status, GapGroup::kind, GapGroup::fromPosition)
         .containsExactly(tuple(GapStatus.UNDECIDABLE, GapKind.UNEXPECTED, 100L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsRemovedTombstoneUndecidableAcrossFailover(boolean hasReadCompactedLog) {
+    AuditFixture fixture = createCopyWithoutRemovedTombstone();
+    if (hasReadCompactedLog) {
+      fixture.source.markCompacted(101);
+    }
+    fixture.replaceSession();
+
+    for (int round = 0; round < 5; round++) {
+      assertThat(fixture.runRound().gaps().groups())
+          .extracting(GapGroup::status)
+          .containsExactly(GapStatus.UNDECIDABLE);
+    }
+    fixture.putRecord(5, 102, 79);
+    assertThat(fixture.runRound().gaps().groups()).isEmpty();
+  }
+
+  @Test
+  void confirmsSkipAfterRemovedTombstoneAcrossFailover() {
+    AuditFixture fixture = createCopyWithoutRemovedTombstone();
+    fixture.copy.setWatermark(102);
+    fixture.commitEntry(103, 5, 80);
+    fixture.replaceSession();
+
+    assertThat(listConfirmed(fixture.runRounds(50)))
+        .extracting(GapGroup::fromPosition)
+        .containsExactly(102L);
+  }
+
+  /** Key 5 lacks the removed entries 100, a tombstone, and 101. Entry 102 is pending. */
+  private static AuditFixture createCopyWithoutRemovedTombstone() {
+    AuditFixture fixture = createVerifiedCopy(false);
+    fixture.compactionAge = Duration.ZERO;
+    fixture.removedPositions.addAll(List.of(100L, 101L));
+    fixture.skipWrite(5, null);
+    fixture.skipWrite(5, 78);
+    fixture.commitEntry(102, 5, 79);
+    assertThat(fixture.runRounds(10).problem().reason()).isEqualTo(Reason.HISTORY_UNAVAILABLE);
+    return fixture;
   }
 
   @Test
