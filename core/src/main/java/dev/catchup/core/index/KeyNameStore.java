@@ -43,6 +43,19 @@ public final class KeyNameStore {
     releasedByteCount += Integer.BYTES + getLength(offset);
   }
 
+  /** Drops every key, and frees its memory without waiting for a garbage collection. */
+  public void clear() {
+    NativeBuffer oldBuffer = buffer;
+    buffer = new NativeBuffer(INITIAL_BYTE_COUNT);
+    oldBuffer.free();
+    usedByteCount = 0;
+    releasedByteCount = 0;
+  }
+
+  public long getAllocatedByteCount() {
+    return buffer.getSegment().byteSize();
+  }
+
   /** Returns whether moving the remaining keys to a new store would halve the memory. */
   public boolean isMostlyReleased() {
     return releasedByteCount > INITIAL_BYTE_COUNT + usedByteCount / 2;

@@ -90,6 +90,10 @@ final class KeyIndex {
     return keyNames.getKey(getNameOffset(slot));
   }
 
+  KeyNameStore getKeyNames() {
+    return keyNames;
+  }
+
   long getPosition(long slot) {
     return table.getColumn(slot, POSITION);
   }
@@ -171,11 +175,13 @@ final class KeyIndex {
       long offset = compacted.addKey(getKeyBytes(slot));
       table.setColumn(slot, NAME, offset << 1 | (isDeleted(slot) ? 1 : 0));
     }
+    keyNames.clear();
     keyNames = compacted;
   }
 
   void releaseMemory() {
     table.clear();
+    keyNames.clear();
   }
 
   void writeCheckpoint(CheckpointOutput output) throws IOException {
