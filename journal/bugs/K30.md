@@ -1,7 +1,7 @@
 # K30: after an unclean election, a new source agent called lag a loss
 
 - IDs: K30
-- Status: open, fixed unless the election drops only deletes (logs-2)
+- Status: fixed
 - Test: UnnoticedTruncationTest.takesNewEntriesBelowTheOldWatermarkForLag
 
 A model-run review found it. A source agent with neither a checkpoint nor a peer gives a truncated log the ID of the old history. A copy
@@ -12,7 +12,7 @@ without a watermark then seemed to have held, and lost, the new entries below it
 **Fix.** Each evaluation names a recent entry by position, key and fingerprint. The gap table saves this anchor, and each new session checks
 it against the source agent's log (`LogAnchors`). If the log contradicts it, the inferred watermark and the verified position are forgotten,
 as after a rewind. Findings stay open, so a wrong alarm closes none. A stored watermark is the copy's own claim, and is kept.
-The fault case is `unnoticed-unclean-election`. The simulation has no such fault.
+The fault case is `unnoticed-unclean-election`. The simulation has no such fault. [logs-2](logs-2.md) extends the check to dropped deletes.
 
 A history ID from the leader epoch was rejected: every clean election would start a new history for an agent that lost its disk.
 

@@ -1,7 +1,14 @@
 # logs-1: without a watermark, the first pending insert after a TRUNCATE in another partition is MISSING
 
 - IDs: logs-1
-- Status: open, no fix tried
-- Test: the fault case `insert-after-truncation` (expected to fail)
+- Status: fixed
+- Test: SharedPositionTest.confirmsNoPendingInsertWithoutWatermark
 
-Found by a model-run test on real processes. [Its report](../../testing/fault-cases/logs/FINDS.md) has the trigger, the effect and the cause.
+Found by a model-run test on real processes; see [its report](../../testing/fault-cases/logs/FINDS.md). The fault case is `insert-after-truncation`.
+
+**Cause.** The copy was verified at the offset that the truncation took. The insert took that offset again, so it seemed held and lost.
+
+**Fix.** That of [logs-2](logs-2.md): the insert starts a new session, which finds a record above the table's anchor at a passed position,
+and the table forgets its positions. A record that shares its position only with deletes can now be the anchor, so this happens once.
+
+**Cost.** That of logs-2. The truncation deleted every record, so the forgotten position proved no loss.

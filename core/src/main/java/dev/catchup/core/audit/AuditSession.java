@@ -71,6 +71,7 @@ public final class AuditSession {
   private final BooleanSupplier lockYielder;
   private final LagMeter lagMeter;
   private final LagMeter applierLagMeter;
+  private final LogAnchors anchors;
   private final ExpiryRule expiry;
   private ProblemFinder problems;
   private final LogChecks logChecks = new LogChecks();
@@ -113,6 +114,7 @@ public final class AuditSession {
     problems = new ProblemFinder(source, policy);
     lagMeter = new LagMeter(source);
     applierLagMeter = new LagMeter(source);
+    anchors = new LogAnchors(source, policy.projection());
   }
 
   /** Returns a limit under which the incorrect keys of all sessions occupy {@code byteCount}. */
@@ -146,9 +148,7 @@ public final class AuditSession {
         lastWatermark, Math.max(watermarks.getSettledPosition(), source.getHistoryFloor()));
   }
 
-  /**
-   * Continues from the {@link #getRequiredPosition} of an earlier session, before the first round.
-   */
+  /** Continues from an earlier session's {@link #getRequiredPosition}, before the first round. */
   public void restoreRequiredPosition(long position) {
     watermarks.resetTo(position);
   }
@@ -225,7 +225,7 @@ public final class AuditSession {
     sequence = snapshot.sequence();
     expiry.setTime(context.headTimeMillis());
     boolean isThisHistory = newStart == null || newStart.historyId().equals(source.getHistoryId());
-    boolean isLogTruncated = new LogAnchors(source, policy.projection()).isTruncated(newStart);
+    boolean isLogTruncated = anchors.isTruncated(snapshot);
     isThisHistory &= !isLogTruncated;
     long watermark = findWatermark(snapshot, context, isThisHistory);
     long heldPosition =
@@ -449,7 +449,7 @@ public final class AuditSession {
             && context.transaction() == null
             && !expiry.hasTtl();
     long floor = source.getHistoryFloor();
-    StoredRecord anchor = new LogAnchors(source, policy.projection()).findAnchor(context.head());
+    StoredRecord anchor = anchors.findAnchor(context.head());
     return new Evaluation(
         progress, keys, problem, reporter.getAdoptions(), floor, anchor, current.isLogTruncated());
   }
@@ -473,9 +473,9 @@ public final class AuditSession {
   private Progress measureProgress(Round current, long watermark) {
     RoundContext context = current.context();
     long verified = problems.isTrimmedWithoutScope() ? Positions.NONE : lastVerifiedPosition;
-    LagMeter.Lag lag =
-        lagMeter.measureLag(verified == Positions.NONE ? watermark : verified, context);
-    LagMeter.Lag applierLag = applierLagMeter.measureLag(Math.max(watermark, verified), context);
+    CopyModel exact = verified == Positions.NONE ? null : current.model();
+    LagMeter.Lag lag = lagMeter.measureLag(exact == null ? watermark : verified, context, exact);
+    var applierLag = applierLagMeter.measureLag(Math.max(watermark, verified), context, exact);
     // An incorrect key refutes the watermark, so the lag behind it would understate the true one.
     boolean isLagKnown = lag.isExact() && (verified != Positions.NONE || differingCount == 0);
     return new Progress(

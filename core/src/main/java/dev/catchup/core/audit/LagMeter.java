@@ -2,8 +2,10 @@ package dev.catchup.core.audit;
 
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SourceShard;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the lag of one copy, also once the entry that it waits for has left the history. */
 final class LagMeter {
@@ -24,8 +26,12 @@ final class LagMeter {
     this.source = source;
   }
 
-  /** Understates the lag behind a position that was never measured within the history. */
-  Lag measureLag(long position, RoundContext context) {
+  /**
+   * Understates the lag behind a position that was never measured within the history.
+   *
+   * @param model null unless it is proven to be the copy's state
+   */
+  Lag measureLag(long position, RoundContext context, @Nullable CopyModel model) {
     ChangeHistory history = source.getHistory();
     long endEntry = history.findIndexAbove(context.head());
     boolean isInHistory = position >= source.getHistoryFloor();
@@ -36,10 +42,32 @@ final class LagMeter {
       }
       measuredPosition = position;
       isExact = isInHistory;
-      oldestEntry = entry;
-      oldestCommitNanos = source.getCommitNanos(entry);
+      oldestEntry = isInHistory && model != null ? skipAppliedDeletes(entry, model) : entry;
+      oldestCommitNanos = source.getCommitNanos(oldestEntry);
     }
     long nanos = Math.max(0, context.snapshotNanos() - oldestCommitNanos);
     return new Lag(TimeUnit.NANOSECONDS.toMillis(nanos), endEntry - oldestEntry, isExact);
+  }
+
+  /**
+   * A record shares the position of an earlier TRUNCATE from another shard. Returns its entry if
+   * the copy lacks nothing else through that position, and otherwise {@code firstEntry}.
+   */
+  private long skipAppliedDeletes(long firstEntry, CopyModel model) {
+    ChangeHistory history = source.getHistory();
+    long position = history.getPosition(firstEntry);
+    if (!history.isDelete(firstEntry) || model.getCursor() < position) {
+      return firstEntry;
+    }
+    long lastEntry = history.findIndexAbove(position) - 1;
+    if (history.getCommitNanos(lastEntry) - history.getCommitNanos(firstEntry) <= 0) {
+      return firstEntry;
+    }
+    KeyId lastKey = new KeyId(history.getKeyHigh(lastEntry), history.getKeyLow(lastEntry));
+    boolean lacksOtherEntry =
+        model
+            .streamLateKeys()
+            .anyMatch(key -> key.validUntil < position && !key.key.equals(lastKey));
+    return lacksOtherEntry ? firstEntry : lastEntry;
   }
 }

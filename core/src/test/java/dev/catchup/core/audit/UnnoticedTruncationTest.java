@@ -8,6 +8,7 @@ import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +60,43 @@ class UnnoticedTruncationTest {
     applyKeys(4, 16);
 
     assertThat(listFindings(fixture.runRounds(50))).contains("key-0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100})
+  void takesNewEntriesAtThePositionsOfDroppedDeletesForLag(int deleteCount) {
+    applyKeys(3, 1);
+    replicateDeletes(10, deleteCount);
+    assertThat(fixture.runRounds(3).progress().verifiedPosition()).isEqualTo(fixture.head);
+    replaceSourceAgent();
+    commitKeys(0, 20);
+    commitKeys(200, deleteCount + 5);
+    applyKeys(10, 10);
+
+    assertThat(listFindings(fixture.runRounds(50))).isEmpty();
+  }
+
+  @Test
+  void keepsTheVerifiedPositionBelowManyPendingDeletes() {
+    applyKeys(3, 1);
+    commitKeys(20, 100);
+    applyKeys(20, 100);
+    for (int key = 20; key < 120; key++) {
+      fixture.commitEntry(fixture.head + 1, key, null);
+    }
+    fixture.runRounds(3);
+    fixture.replaceSession();
+    fixture.copy.reset();
+    applyKeys(1, 119);
+
+    assertThat(listFindings(fixture.runRounds(50))).containsExactly("key-0");
+  }
+
+  private void replicateDeletes(int firstKey, int keyCount) {
+    for (int key = firstKey; key < firstKey + keyCount; key++) {
+      fixture.commitEntry(fixture.head + 1, key, null);
+      fixture.deleteRecord(key);
+    }
   }
 
   private void replaceSourceAgent() {
