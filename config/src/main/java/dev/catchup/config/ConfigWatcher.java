@@ -6,10 +6,13 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -226,7 +229,26 @@ public final class ConfigWatcher implements AutoCloseable {
             && config.name().equals(appliedConfig.name()))
         || appliedConfig.monitors().stream()
             .anyMatch(monitor -> config.findMonitor(monitor.name()).isEmpty())
-        || appliedConfig.views().stream().anyMatch(view -> !keepsView(config, view));
+        || appliedConfig.views().stream().anyMatch(view -> !keepsView(config, view))
+        || !listStoreBindings(config).containsAll(listStoreBindings(appliedConfig));
+  }
+
+  /** Lists the settings whose removal makes an agent discard the state of a store. */
+  private static Set<List<?>> listStoreBindings(ClusterConfig config) {
+    SourceConfig source = config.source();
+    Set<List<?>> bindings = new HashSet<>();
+    bindings.add(List.of(source.contentSignature(), source.scope()));
+    config.listSourceAgents().forEach(agent -> bindings.add(List.of(agent.name())));
+    for (SourceServer server : source.listParts()) {
+      server.shards().forEach(shard -> bindings.add(List.of(server.contentSignature(), shard)));
+    }
+    for (AgentConfig agent : config.agents()) {
+      for (CopyConfig copy : agent.copies()) {
+        copy.shards()
+            .forEach(shard -> bindings.add(List.of(copy.view(), copy.contentSignature(), shard)));
+      }
+    }
+    return bindings;
   }
 
   private static boolean keepsView(ClusterConfig config, ViewConfig view) {

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConfigWatcherTest {
   private final List<String> deliveredNames = new CopyOnWriteArrayList<>();
@@ -162,6 +164,21 @@ class ConfigWatcherTest {
     pollFile(ConfigWatcher.REMOVAL_POLL_COUNT);
 
     assertThat(deliveredNames).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "topic: documents, topic: doc",
+    "path: stores/listing, path: stores",
+    "'0-499,700', 0-499"
+  })
+  void delaysHalfWrittenStore(String original, String replacement) throws IOException {
+    SampleConfig.writeVariant(directory, original, replacement);
+
+    pollFile(ConfigWatcher.REMOVAL_POLL_COUNT);
+    assertThat(deliveredNames).isEmpty();
+    pollFile(ConfigWatcher.REMOVAL_POLL_COUNT);
+    assertThat(deliveredNames).hasSize(1);
   }
 
   @Test
