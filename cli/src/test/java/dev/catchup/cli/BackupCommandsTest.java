@@ -68,6 +68,22 @@ class BackupCommandsTest {
     assertThat(file).content().isEqualTo(content);
   }
 
+  @Test
+  void archivesTheBackupThatAMonitorOfAnEarlierReleaseReplaces() throws IOException {
+    Path file = directory.resolve("backup.json");
+    runBackup(file, "\"a\"", "");
+    String content = Files.readString(file);
+
+    try (FakeMonitor monitor = new FakeMonitor(200, "{\"state\": []}")) {
+      CommandResult result =
+          runCommand("backup", "--url", monitor.getUrl(), "--output", file.toString());
+
+      assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    }
+    assertThat(file).hasContent("{\"state\":[]}");
+    assertThat(directory.resolve("backup.json.v2")).content().isEqualTo(content);
+  }
+
   private static CommandResult runBackup(Path file, String openIds, String closedIds)
       throws IOException {
     String body =

@@ -57,18 +57,15 @@ public final class BackupCommand implements Runnable {
     if (!previous.has("state")) {
       return;
     }
-    if (!previous.has(OPEN_NOTE_IDS)) {
-      if (backup.has(OPEN_NOTE_IDS)) {
-        Path archive = Path.of(outputFile + ".v1");
-        Files.copy(
-            outputFile,
-            archive,
-            StandardCopyOption.REPLACE_EXISTING,
-            StandardCopyOption.COPY_ATTRIBUTES);
-        spec.commandLine()
-            .getErr()
-            .println("Kept the earlier release's backup as " + archive + ".");
-      }
+    if (previous.has(OPEN_NOTE_IDS) != backup.has(OPEN_NOTE_IDS)) {
+      // Version 1 lists no note IDs, so the two backups cannot be compared.
+      Path archive = Path.of(outputFile + (previous.has(OPEN_NOTE_IDS) ? ".v2" : ".v1"));
+      Files.copy(
+          outputFile,
+          archive,
+          StandardCopyOption.REPLACE_EXISTING,
+          StandardCopyOption.COPY_ATTRIBUTES);
+      spec.commandLine().getErr().println("Kept the other release's backup as " + archive + ".");
       return;
     }
     Set<JsonNode> lostIds = new HashSet<>(previous.path(OPEN_NOTE_IDS).values());
