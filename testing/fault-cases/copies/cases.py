@@ -117,5 +117,16 @@ def check_shard_field_of_source(case, options=(("shard_field", "shard"),)):
     case.assert_baseline()
 
 
+@register_case(control={"query_options": {}})
+def check_named_alias_filter(case, query_options=(("_name", "tenant_filter"),)):
+    """copies-8: the alias's filter is a named query, and a keyword field has values of two lengths."""
+    case.create_topic()
+    case.create_index("_1", mappings={"properties": {"tags": {"type": "keyword"}}},
+                      aliases={case.identifier: {"filter": {"term": {"tenant": {"value": "a", **dict(query_options)}}}}})
+    case.replicate_documents(build_rows(1, 20, tenant="a", tags=["a", "bb"]))
+    case.audit_topic(case.build_index_config())
+    case.assert_baseline()
+
+
 if __name__ == "__main__":
     sys.exit(main(sys.argv[1:]))
