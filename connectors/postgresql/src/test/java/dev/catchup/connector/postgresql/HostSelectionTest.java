@@ -13,6 +13,7 @@ import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.WatermarkSource;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads from a URL that lists a primary and its standby. */
 class HostSelectionTest {
@@ -109,6 +112,41 @@ class HostSelectionTest {
     try (SourceReader reader =
         configureSource(primary.getUrl()).openDurableReader("reader", Set.of(0), points)) {
       assertThat(sink.readToHead(reader, 0).compactedPosition).isEqualTo(snapshotPosition);
+    }
+  }
+
+  @Test
+  void waitsForWritablePrimaryThatRestartsAfterPromotion() throws Exception {
+    standby.executeSql("SELECT pg_promote()");
+    Source source = configureSource(url);
+    assertThatThrownBy(source::checkStore).hasMessageContaining("two writable primaries");
+
+    primary.stopServer("immediate");
+
+    assertThatThrownBy(source::checkStore).hasMessageContaining("two writable primaries");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void endsSessionWhenFormerPrimaryTakesWrite(boolean commits) throws Exception {
+    standby.executeSql("SELECT pg_promote()");
+    primary.stopServer("fast");
+    Source source = configureSource(url);
+    try (SourceReader reader = source.openReader("reader", Set.of(0), Map.of())) {
+      sink.readToHead(reader, 0);
+      primary.startServer();
+      try (Connection writer = primary.openConnection()) {
+        writer.setAutoCommit(commits);
+
+        TestCluster.awaitMinute()
+            .pollInSameThread()
+            .untilAsserted(
+                () -> {
+                  writer.createStatement().execute("INSERT INTO t SELECT count(*) FROM t");
+                  assertThatThrownBy(() -> reader.readEntries(sink, Duration.ofSeconds(1)))
+                      .hasMessageContaining("two writable primaries");
+                });
+      }
     }
   }
 

@@ -29,11 +29,24 @@ final class HostSelector {
    * @param timeline 0 on a standby
    * @param isReadOnly false if only the role is read-only
    * @param nextTransactionId rises when a write transaction ends
+   * @param hasOpenWrite whether a transaction has an ID and has not ended
    */
   private record HostState(
-      String url, String systemId, long timeline, boolean isReadOnly, String nextTransactionId) {
+      String url,
+      String systemId,
+      long timeline,
+      boolean isReadOnly,
+      String nextTransactionId,
+      boolean hasOpenWrite) {
     boolean isPrimary() {
       return timeline > 0;
+    }
+
+    boolean isWritableOnLowerTimeline(HostState other) {
+      return systemId.equals(other.systemId)
+          && isPrimary()
+          && timeline < other.timeline
+          && !isReadOnly;
     }
 
     /** Between two systems, as after a logical migration, only the fencing tells the direction. */
@@ -50,7 +63,8 @@ final class HostSelector {
           ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint END,
         (SELECT setting::bool AND source NOT IN ('user', 'database user', 'client')
           FROM pg_settings WHERE name = 'default_transaction_read_only'),
-        pg_snapshot_xmax(pg_current_snapshot())
+        pg_snapshot_xmax(pg_current_snapshot()),
+        age(xid(pg_snapshot_xmin(pg_current_snapshot()))) > 0
       FROM pg_control_system()
       """;
 
@@ -108,15 +122,16 @@ final class HostSelector {
     }
     for (Host host : hosts) {
       HostState other = host.state;
-      if (other != null
-          && other.systemId().equals(best.systemId())
-          && other.isPrimary()
-          && other.timeline() < best.timeline()
-          && !other.isReadOnly()
-          && System.nanoTime() - host.writeNanos < MIN_IDLE_TIME.toNanos()) {
+      // A conflicting host that does not answer may only be restarting, so it keeps its value.
+      if (other != null) {
+        host.conflictingTimeline = other.isWritableOnLowerTimeline(best) ? other.timeline() : 0;
+      }
+      if (host.conflictingTimeline > 0
+          && host.conflictingTimeline < best.timeline()
+          && isWithinIdleTime(host.writeNanos)) {
         throw new SQLException(
             "the URL has two writable primaries, and the one on the former timeline %d has not been idle for %d s; stop it, make it read-only, or remove the host that is not the source from the URL"
-                .formatted(other.timeline(), MIN_IDLE_TIME.toSeconds()));
+                .formatted(host.conflictingTimeline, MIN_IDLE_TIME.toSeconds()));
       }
     }
     if (best.isPrimary()) {
@@ -136,7 +151,12 @@ final class HostSelector {
         .anyMatch(
             own ->
                 (own.isReadOnly() && hasSilentHost)
-                    || states.stream().anyMatch(other -> other.supersedes(own)));
+                    || states.stream().anyMatch(other -> other.supersedes(own))
+                    || hosts.stream().anyMatch(host -> host.hasConflictingWrite(own)));
+  }
+
+  private static boolean isWithinIdleTime(long nanos) {
+    return System.nanoTime() - nanos < MIN_IDLE_TIME.toNanos();
   }
 
   private boolean needsWait(Host host) {
@@ -166,8 +186,21 @@ final class HostSelector {
     /** When a probe last saw a write, or had no earlier result to rule one out. */
     private volatile long writeNanos;
 
+    /** Like {@code writeNanos}, but a failed probe is no write. Only this ends a session. */
+    private volatile long observedWriteNanos = System.nanoTime() - MIN_IDLE_TIME.toNanos();
+
+    /** The timeline on which a selection last saw it writable below another primary, or 0. */
+    private long conflictingTimeline;
+
     Host(String url) {
       this.url = url;
+    }
+
+    boolean hasConflictingWrite(HostState selected) {
+      HostState current = state;
+      return current != null
+          && current.isWritableOnLowerTimeline(selected)
+          && isWithinIdleTime(observedWriteNanos);
     }
 
     synchronized void startProbe(long minIntervalNanos) {
@@ -189,9 +222,13 @@ final class HostSelector {
                 result.getString(1),
                 result.getLong(2),
                 result.getBoolean(3),
-                result.getString(4));
-        if (!newState.equals(state)) {
+                result.getString(4),
+                result.getBoolean(5));
+        if (newState.hasOpenWrite() || !newState.equals(state)) {
           writeNanos = System.nanoTime();
+          if (newState.hasOpenWrite() || state != null) {
+            observedWriteNanos = writeNanos;
+          }
         }
         state = newState;
         failure = null;
