@@ -13,7 +13,11 @@ import dev.catchup.connector.postgresql.follow.PendingSnapshot;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.table.SchemaSignature;
+import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.connector.postgresql.table.TableLocation;
+import dev.catchup.connector.postgresql.table.TableSchema;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +36,7 @@ final class RecordingRowListener implements RowListener, AutoCloseable {
   long startPosition;
   long endPosition;
   int schemaReadCount;
+  boolean acceptsColumnChanges;
 
   /** Receives the key of each scanned row, while the transaction of its range is open. */
   ThrowingConsumer<Integer> scanHook = _ -> {};
@@ -109,6 +114,14 @@ final class RecordingRowListener implements RowListener, AutoCloseable {
   @Override
   public void deleteAllRows(Change.Commit commit) {
     rows.clear();
+  }
+
+  @Override
+  public void changeColumns(TableSchema schema, SchemaSignature.Difference difference)
+      throws SQLException, SnapshotRequiredException {
+    if (!acceptsColumnChanges) {
+      RowListener.super.changeColumns(schema, difference);
+    }
   }
 
   private static int parseKey(byte[] key) {

@@ -39,4 +39,35 @@ class RewriteTest extends PipelineTestBase {
       assertThat(source.hasSameDocumentForm(point, otherPoint)).isFalse();
     }
   }
+
+  @Test
+  void keepsHistoryThroughNewScaleOfColumnThatNoViewReads() throws Exception {
+    primary.executeSql("ALTER TABLE t ADD c numeric(10, 2) DEFAULT 1");
+    RecordingSourceSink sink = new RecordingSourceSink();
+    try (SourceReader reader = configureSource().openReader("reader", Set.of(0), Map.of())) {
+      long snapshotPosition = sink.readToHead(reader, 0).compactedPosition;
+
+      primary.executeSql("ALTER TABLE t ALTER c TYPE numeric(12, 4)");
+
+      assertThat(sink.readToHead(reader, 0).compactedPosition).isEqualTo(snapshotPosition);
+    }
+  }
+
+  @Test
+  void findsValuesThatNewScaleHasRoundedOnlyInSource() throws Exception {
+    replicateCommand("ALTER TABLE t ADD c numeric(10, 2)");
+    primary.executeSql("UPDATE t SET c = 1.25 WHERE id = 1");
+    createSubscription(true);
+    startCluster("subscription", "watermark: contiguous");
+    cluster.waitUntilVerified(VIEW, primary);
+
+    primary.executeSql("ALTER TABLE t ALTER c TYPE numeric(10, 1)");
+
+    cluster.waitForRecordCount(VIEW, 1);
+  }
+
+  private static Source configureSource() {
+    return new PostgresConnector()
+        .configure(new MapOptions(Map.of("url", primary.getUrl(), "table", "t")));
+  }
 }

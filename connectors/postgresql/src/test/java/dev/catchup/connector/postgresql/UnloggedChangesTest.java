@@ -59,4 +59,38 @@ class UnloggedChangesTest {
           .isEqualTo(hasPosition);
     }
   }
+
+  /** The follower reads the catalog after each of the comma-separated {@code steps}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          b | true  | ALTER TABLE t ADD b int DEFAULT 0; UPDATE t SET b = id; VACUUM FULL t
+          b | false | ALTER TABLE t ADD b int, VACUUM FULL t
+          b | false | VACUUM FULL t; ALTER TABLE t ADD b int DEFAULT 0
+          b | false | ALTER TABLE t ADD b int
+          a | true  | ALTER TABLE t DROP a, ALTER TABLE t ADD a bigint
+          a | true  | ALTER TABLE t RENAME a TO b, ALTER TABLE t DROP b, ALTER TABLE t ADD a int DEFAULT 1
+          """)
+  void recordsPositionOfAddedColumnWithUnknownEarlierValues(
+      String column, boolean hasPosition, String steps) throws Exception {
+    server.executeSql(
+        "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, a int)",
+        "INSERT INTO t VALUES (1, 1)");
+    try (RecordingRowListener listener = new RecordingRowListener()) {
+      listener.acceptsColumnChanges = true;
+      TableFollower follower = listener.scanTable(server);
+      assertThat(follower.finishSnapshot(RecordingRowListener.TIMEOUT, listener)).isTrue();
+      long head = 0;
+      for (String commands : steps.split(",", -1)) {
+        server.executeSql(commands.split(";"));
+        head = server.queryLong("SELECT pg_current_wal_flush_lsn() - '0/0'");
+        follower.finishRead(null, listener);
+      }
+
+      assertThat(follower.getChangePositions().getOrDefault(column, 0L) >= head)
+          .isEqualTo(hasPosition);
+    }
+  }
 }

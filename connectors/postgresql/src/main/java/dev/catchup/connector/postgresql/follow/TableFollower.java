@@ -15,6 +15,7 @@ import dev.catchup.connector.postgresql.scan.TableScrubber;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.stream.TableChannel;
 import dev.catchup.connector.postgresql.table.CatalogVersions;
+import dev.catchup.connector.postgresql.table.Column;
 import dev.catchup.connector.postgresql.table.Relations;
 import dev.catchup.connector.postgresql.table.SchemaSignature;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
@@ -30,6 +31,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,14 +88,14 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
       TableSchema schema,
       long position,
       FollowerState state)
-      throws SQLException {
+      throws SQLException, IOException {
     TableFollower follower =
         new TableFollower(
             session, schema, new ChangeApplier.Progress(position, state.rowCount()), true);
     follower.index.forgetRows();
     follower.unloggedChanges.restorePositions(state.changePositions());
     follower.unloggedChanges.recordColumns(
-        state.schema().compareColumns(schema).changedNames(), schema);
+        state.schema().compareColumns(schema), schema, state.fileSignature());
     follower.scrubber.restartPass(
         schema,
         state.fileSignature() != FollowerState.computeFileSignature(schema)
@@ -249,11 +251,17 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
       throw new SnapshotRequiredException("its definition changed");
     }
     boolean needsVerification = mayHaveOtherRows(newSchema.relations());
-    unloggedChanges.recordColumns(difference.changedNames(), newSchema);
-    if (!difference.isEmpty() || !newSchema.initialValues().equals(schema.initialValues())) {
+    unloggedChanges.recordColumns(
+        difference, newSchema, FollowerState.computeFileSignature(schema));
+    // A new scale or length may change the index's hashes. The verification then asks the listener,
+    // which compares only the columns that it reads.
+    boolean isRetyped = merger == null && needsVerification && hasRetypedColumn(newSchema);
+    if (!difference.isEmpty()
+        || isRetyped
+        || !newSchema.initialValues().equals(schema.initialValues())) {
       listener.changeColumns(newSchema, difference);
     }
-    if (!difference.changedNames().isEmpty()) {
+    if (!difference.changedNames().isEmpty() || isRetyped) {
       index.forgetRows();
     }
     getFeed().recordRenames(signature, newSchema);
@@ -286,6 +294,14 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     PgOutputDecoder decoder = new PgOutputDecoder(signature.maxColumnNumber());
     feed = new ChangeFeed(channel, this, decoder, applier, minCommitPosition);
     feed.recordRenames(signature, schema);
+  }
+
+  private boolean hasRetypedColumn(TableSchema newSchema) {
+    Map<Integer, String> typesByNumber =
+        schema.columns().stream().collect(Collectors.toMap(Column::number, Column::type));
+    return newSchema.columns().stream()
+        .filter(column -> typesByNumber.containsKey(column.number()))
+        .anyMatch(column -> !column.type().equals(typesByNumber.get(column.number())));
   }
 
   /** Returns false if the only new files, if any, are those of empty partitions. */

@@ -3,13 +3,18 @@ package dev.catchup.connector.postgresql.follow;
 import com.google.common.collect.Sets;
 import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.feed.TableSession;
+import dev.catchup.connector.postgresql.table.Column;
+import dev.catchup.connector.postgresql.table.SchemaReader;
+import dev.catchup.connector.postgresql.table.SchemaSignature;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.SourceSink;
+import java.io.IOException;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,14 +58,33 @@ final class UnloggedChanges {
     checkedOids = Set.of();
   }
 
-  void recordColumns(Set<String> changedNames, TableSchema schema) throws SQLException {
-    if (!changedNames.isEmpty()) {
+  /**
+   * A removed column keeps its position, so that a later column with its name counts as a change.
+   *
+   * @param earlierFileSignature from before {@code difference}
+   */
+  void recordColumns(
+      SchemaSignature.Difference difference, TableSchema schema, long earlierFileSignature)
+      throws SQLException, IOException {
+    Set<String> names = new HashSet<>(difference.changedNames());
+    if (!difference.addedNames().isEmpty()) {
+      // A rewrite clears the initial value, which the rows' earlier versions then lack. The files
+      // are read again, because schema has those from before its columns were read.
+      TableSchema laterSchema =
+          SchemaReader.readSchema(
+              session.getConnection(), session.getTable().name(), schema.publication());
+      boolean hasNewFiles = FollowerState.computeFileSignature(laterSchema) != earlierFileSignature;
+      for (Column column : schema.columns()) {
+        if (difference.addedNames().contains(column.name())
+            && (positionsByColumn.containsKey(column.name())
+                || (hasNewFiles && column.initialValue() == null))) {
+          names.add(column.name());
+        }
+      }
+    }
+    if (!names.isEmpty()) {
       long position = session.readStatus().insertPosition();
-      changedNames.forEach(name -> positionsByColumn.put(name, position));
-      Set<String> names = Set.copyOf(schema.listColumnNames());
-      positionsByColumn
-          .keySet()
-          .removeIf(name -> !name.equals(SourceSink.ALL_MEMBERS) && !names.contains(name));
+      names.forEach(name -> positionsByColumn.put(name, position));
     }
   }
 
