@@ -1,7 +1,13 @@
-# slots-6: a crash shortly after `ADD COLUMN ... DEFAULT` and `VACUUM FULL` loses the history (incomplete fix of postgresql-12)
+# slots-6: a crash shortly after `ADD COLUMN ... DEFAULT` and a rewrite lost the history
 
 - IDs: slots-6
-- Status: open, no fix tried
-- Test: the fault case `crash-after-rewrite` (expected to fail)
+- Status: fixed
+- Test: SlotCleanupTest.requestsCheckpointsUntilOneHasNewInitialValue
 
-Found by a model-run test on real processes. [Its report](../../testing/fault-cases/slots/FINDS.md) has the trigger, the effect and the cause.
+Found by a model-run test. A lagging subscriber became `history_unavailable`.
+
+**Cause.** The initial value was in neither the checkpoint nor the catalog.
+
+**Fix.** A table with a durable slot requests checkpoints until one has its present initial values. An agent that was stopped during both statements, or crashes before that checkpoint ends, cannot read the value anywhere on the server. It still takes a snapshot, and a copy that needs the history is audited by its peer.
+
+**Cost.** One checkpoint per added column with a default.

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,6 +170,18 @@ class ContinuousHistoryTest extends LaggingCopyTestBase {
 
     assertCopyIsDecidable();
     assertThat(source.rebuildCount).hasValue(0);
+  }
+
+  @Test
+  void writesRequestedCheckpointOfNewTokenAtSamePosition() throws IOException {
+    source.retention = Retention.DURABLE_SLOT;
+    startWithLaggingCopy();
+    waitForAcknowledgements();
+
+    for (String prefix : List.of("0", "00", "000")) {
+      source.tokenPrefix = prefix;
+      await().atMost(TIMEOUT).until(() -> source.acknowledgedTokens.contains(prefix + "0"));
+    }
   }
 
   @Test

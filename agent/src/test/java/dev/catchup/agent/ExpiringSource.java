@@ -48,6 +48,11 @@ final class ExpiringSource implements Source {
   volatile int logStart;
   volatile boolean requestsCheckpoints;
 
+  /** Leading zeros, which change a resume token but not its meaning. */
+  volatile String tokenPrefix = "";
+
+  final Set<String> acknowledgedTokens = ConcurrentHashMap.newKeySet();
+
   /** Keeps the readers that build a projection from delivering anything. */
   volatile boolean stallsTemporaryReaders;
 
@@ -130,6 +135,7 @@ final class ExpiringSource implements Source {
     @Override
     public void acknowledge(int shard, ResumePoint synced) {
       if (shard == 0) {
+        acknowledgedTokens.add(synced.token());
         slotPositionsByReader.computeIfPresent(name, (_, old) -> Math.max(old, synced.position()));
       }
     }
@@ -199,7 +205,7 @@ final class ExpiringSource implements Source {
             Set.copyOf(changedMembers.subList(schemaVersion, changedMembers.size())));
         schemaVersion = changedMembers.size();
       }
-      sink.markSynchronized(0, position, requestedNanos, Integer.toString(schemaVersion));
+      sink.markSynchronized(0, position, requestedNanos, tokenPrefix + schemaVersion);
       headsByReader.put(name, position);
       if (requestsCheckpoints) {
         sink.requestCheckpoint(0);

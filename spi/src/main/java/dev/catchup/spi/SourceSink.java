@@ -152,7 +152,8 @@ public interface SourceSink {
 
   /**
    * Asks for an early checkpoint, and so for an early {@link SourceReader#acknowledge}, because the
-   * store retains much of its log for this reader. Repeated calls cost one checkpoint at a time.
+   * store retains much of its log for this reader, or because the saved resume token is about to
+   * become unusable. Repeated calls cost one checkpoint at a time.
    */
   default void requestCheckpoint(int shard) {}
 

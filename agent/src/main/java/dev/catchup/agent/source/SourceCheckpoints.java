@@ -27,6 +27,7 @@ final class SourceCheckpoints implements AutoCloseable {
   private final List<ShardFile> files = new ArrayList<>();
   private final SyncedPoints syncedPoints = new SyncedPoints();
   private final Set<Integer> urgentShards = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, String> writtenTokensByShard = new ConcurrentHashMap<>();
   private final PeriodicThread thread = new PeriodicThread("source-checkpoint", this::writeShards);
   private final Set<Integer> loadingShards = ConcurrentHashMap.newKeySet();
 
@@ -69,9 +70,7 @@ final class SourceCheckpoints implements AutoCloseable {
     return !loadingShards.isEmpty();
   }
 
-  /**
-   * Writes a checkpoint regardless of the write budget, since the source's log must be released.
-   */
+  /** Writes a checkpoint regardless of the write budget, since the source's reader needs it. */
   void requestCheckpoint(int shard) {
     urgentShards.add(shard);
   }
@@ -134,7 +133,11 @@ final class SourceCheckpoints implements AutoCloseable {
         return false;
       }
       version = new Version(point.historyId(), point.position(), shard.getRequiredPosition());
-      if (shard.drainCheckpointRequest()) {
+      // The reader of an idle shard may wait for a checkpoint of a new token at the same position.
+      boolean hasUrgentToken =
+          urgentShards.contains(saved.number())
+              && !point.token().equals(writtenTokensByShard.get(saved.number()));
+      if (shard.drainCheckpointRequest() || hasUrgentToken) {
         file.markOutdated();
       }
     }
@@ -152,6 +155,7 @@ final class SourceCheckpoints implements AutoCloseable {
     }
     file.startCommit(version);
     file.waitForCommit();
+    writtenTokensByShard.put(saved.number(), writer.get().getResumePoint().token());
     syncedPoints.recordCommit(saved.number(), shard, writer.get(), !file.hasFailed());
     return true;
   }

@@ -39,6 +39,7 @@ public final class RecordingSourceSink implements SourceSink {
     public long compactedPosition = Positions.NONE;
     public long head = Positions.NONE;
     public @Nullable String unavailableDetail;
+    public boolean isCheckpointRequested;
     private @Nullable Long headRequestedNanos;
     private String resumeToken = "";
 
@@ -146,6 +147,11 @@ public final class RecordingSourceSink implements SourceSink {
     state.headRequestedNanos = headRequestedNanos;
     state.resumeToken = resumeToken;
     state.unavailableDetail = null;
+  }
+
+  @Override
+  public void requestCheckpoint(int shard) {
+    getShard(shard).isCheckpointRequested = true;
   }
 
   @Override

@@ -153,11 +153,38 @@ class SlotCleanupTest extends PipelineTestBase {
       sink.readToHead(reader, 0);
       sink.readToHead(reader, 0);
       writer.commit();
+      sink.readUntil(
+          reader,
+          () -> sink.getShard(0).isCheckpointRequested || !sink.getShard(1).entries.isEmpty());
+      // A verdict of the added table permits dropping the publication that the checkpoint names.
+      Source.ResumePoint point = sink.readToHead(reader, 0).getResumePoint();
+      assertThat(sink.getShard(1).entries).isEmpty();
+      reader.acknowledge(0, point);
       assertThat(sink.readToHead(reader, 1).entries).hasSize(1);
       primary.executeSql("DROP PUBLICATION former", "INSERT INTO s0 VALUES (3)");
 
       assertThat(sink.readToHead(reader, 0).entries).hasSize(3);
       assertThat(sink.getShard(0).compactedPosition).isEqualTo(snapshotPosition);
+    }
+  }
+
+  @Test
+  void requestsCheckpointsUntilOneHasNewInitialValue() throws Exception {
+    RecordingSourceSink sink = new RecordingSourceSink();
+    Source source = new PostgresConnector().configure(createOptions(primary.getUrl()));
+    try (SourceReader reader = source.openDurableReader("test.agent", Set.of(0), Map.of())) {
+      Source.ResumePoint earlierPoint = sink.readToHead(reader, 0).getResumePoint();
+      reader.acknowledge(0, earlierPoint);
+      assertThat(sink.readToHead(reader, 0).isCheckpointRequested).isFalse();
+
+      primary.executeSql("ALTER TABLE t ADD added int DEFAULT 5");
+      sink.readToHead(reader, 0).isCheckpointRequested = false;
+      reader.acknowledge(0, earlierPoint);
+      assertThat(sink.readToHead(reader, 0).isCheckpointRequested).isTrue();
+
+      reader.acknowledge(0, sink.getShard(0).getResumePoint());
+      sink.getShard(0).isCheckpointRequested = false;
+      assertThat(sink.readToHead(reader, 0).isCheckpointRequested).isFalse();
     }
   }
 

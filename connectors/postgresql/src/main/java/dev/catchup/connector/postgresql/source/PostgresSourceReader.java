@@ -78,13 +78,12 @@ final class PostgresSourceReader implements SourceReader {
 
   @Override
   public void acknowledge(int shard, ResumePoint point) throws IOException {
-    if (session == null) {
-      return;
-    }
     tables.stream()
         .filter(table -> table.getShard() == shard)
         .forEach(table -> table.acknowledgeCheckpoint(point));
-    useSession(session.retention()::releaseWal);
+    if (session != null) {
+      useSession(session.retention()::releaseWal);
+    }
   }
 
   @Override
@@ -128,13 +127,16 @@ final class PostgresSourceReader implements SourceReader {
     if (hasEveryTableFailed()) {
       return;
     }
-    if (publicationSwitch == null) {
+    // A verdict of an added table tells the operator that the former publication may be dropped.
+    if (publicationSwitch == null
+        && tables.stream().noneMatch(SourceTable::hasUnsavedPublication)) {
       startTables(current, sink, timeout);
     } else {
       for (SourceTable table : group.listTables(SourceTable::isStarting)) {
         sink.markRebuilding(
             table.getShard(),
-            "it changes to another publication once the open write transactions have ended");
+            "it changes to another publication once the open write transactions have ended"
+                + " and a checkpoint is written");
       }
     }
     if (current.server().getSlot().isStreaming()

@@ -59,6 +59,11 @@ final class SourceTable {
   /** The position of the last checkpoint that the agent has acknowledged. */
   private long checkpointPosition;
 
+  /** The token with which the agent would resume after a crash; null if it has none. */
+  private @Nullable ResumeToken checkpointToken;
+
+  private boolean hasSwitchedPublication;
+
   SourceTable(
       int shard,
       TableLocation location,
@@ -70,6 +75,7 @@ final class SourceTable {
     this.location = location;
     this.scrubPolicy = scrubPolicy;
     starter = new FeedStarter(scrubPolicy.budget(), resumePoint, initialValues);
+    checkpointToken = resumePoint == null ? null : ResumeToken.parseToken(resumePoint.token());
   }
 
   int getShard() {
@@ -231,11 +237,23 @@ final class SourceTable {
             listener.sink().setScrubProblem(shard, current.scrubSchedule().findProblem());
             listener.sink().markSynchronized(shard, head, requestedNanos, token);
             hasSynchronized = true;
+            if (hasUnsavedPublication() || hasUnsavedInitialValues()) {
+              listener.sink().requestCheckpoint(shard);
+            }
           }
         });
   }
 
+  /** Returns whether a resumption after a crash would still need the former publication. */
+  boolean hasUnsavedPublication() {
+    return hasSwitchedPublication
+        && isFollowingDurableSlot()
+        && (checkpointToken == null
+            || !checkpointToken.publication().equals(getFollower().getSchema().publication()));
+  }
+
   void acknowledgeCheckpoint(ResumePoint point) {
+    checkpointToken = ResumeToken.parseToken(point.token());
     if (feed != null
         && point.historyId().equals(starter.getHorizon().getHistoryId())
         && point.position() <= feed.follower().getResumePosition()) {
@@ -252,6 +270,7 @@ final class SourceTable {
     TableFollower follower = getFollower();
     stopFollowing(false);
     starter.switchPublication(follower, newSchema);
+    hasSwitchedPublication = true;
   }
 
   /** Remembers where the next session continues. That one tries the table at once. */
@@ -259,6 +278,17 @@ final class SourceTable {
     stopFollowing(isSnapshotRequired);
     retryBackoff = new SnapshotBackoff();
     session = null;
+  }
+
+  /** After a rewrite, only a checkpoint has the initial values. */
+  private boolean hasUnsavedInitialValues() {
+    return isFollowingDurableSlot()
+        && checkpointToken != null
+        && !checkpointToken.initialValues().equals(initialValues.get());
+  }
+
+  private boolean isFollowingDurableSlot() {
+    return isFollowing() && requireNonNull(session).getServer().getSlot().isDurable();
   }
 
   private TableSchema selectAndRecordColumns(TableSchema schema) {
