@@ -19,6 +19,28 @@ import tools.jackson.databind.JsonNode;
 
 class ExplainTest extends ClusterTestBase {
   @Test
+  void explainsNoLostRecordAsLateWithANewGapTable() throws IOException {
+    // No copy has a watermark for the added shard.
+    int shard = cluster.shardCount++;
+    cluster.gapTimeout = Duration.ofSeconds(1);
+    cluster.source.appendEntry(shard, "lost-1", DOCUMENT);
+    cluster.source.appendEntry(shard, "lost-2", DOCUMENT);
+    cluster.startNodes();
+    cluster.waitForOutput("record_overdue", "status", "--view=replica", "--json");
+    cluster.source.appendEntry(shard, "late", DOCUMENT);
+
+    cluster.waitForCommand(
+        result -> result.output().matches("(?s).*Behind by [2-9].*"),
+        "explain",
+        "--key=late",
+        "--view=replica");
+
+    assertThat(cluster.runCommand("explain", "--key=lost-2", "--view=replica").exitCode())
+        .isEqualTo(3);
+    cluster.waitForOutput("late or lost", "explain", "--key=lost-2", "--view=replica");
+  }
+
+  @Test
   void tellsEveryStateOfKeyWithoutShard() throws IOException {
     cluster.replicateWrite(1, "archived", ARCHIVED_DOCUMENT);
     cluster.replicateWrite(1, "deleted", DOCUMENT);

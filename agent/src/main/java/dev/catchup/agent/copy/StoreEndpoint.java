@@ -1,6 +1,7 @@
 package dev.catchup.agent.copy;
 
 import dev.catchup.agent.support.UnaryCalls;
+import dev.catchup.core.gap.GapTable;
 import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.FindGapRequest;
@@ -41,7 +42,9 @@ public final class StoreEndpoint extends StoreServiceGrpc.StoreServiceImplBase {
         observer,
         () -> {
           FindGapResponse.Builder response = FindGapResponse.newBuilder();
-          getOutcome(request.getView(), request.getShard())
+          ShardOutcome outcome = getOutcome(request.getView(), request.getShard());
+          response.setUnobservedPosition(outcome.callTable(GapTable::findUnobservedPosition));
+          outcome
               .callTable(table -> table.findGap(OperatorCodec.decodeKeyId(request.getKey())))
               .ifPresent(gap -> response.setGap(ReportCodec.encodeGapGroup(gap)));
           return response.build();

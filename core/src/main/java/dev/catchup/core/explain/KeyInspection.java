@@ -2,6 +2,8 @@ package dev.catchup.core.explain;
 
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,19 @@ public record KeyInspection(
 
   public KeyInspection withGap(@Nullable GapGroup newGap) {
     return new KeyInspection(state, lagMillis, newGap, problem);
+  }
+
+  /**
+   * Returns this inspection for an entry that precedes the gap table, which thus cannot know that
+   * the copy held it. Like a skip, it counts as lag for {@code gapTimeout} only.
+   */
+  public KeyInspection markUnobserved(Duration gapTimeout) {
+    if (state != RecordState.BEHIND || lagMillis < gapTimeout.toMillis()) {
+      return this;
+    }
+    String detail =
+        "the write is older than the audit of a copy without a watermark, so it may be late or lost";
+    return createUnknown(new Problem(Reason.RECORD_OVERDUE, detail)).withGap(gap);
   }
 
   public static KeyInspection createUnknown(Problem problem) {

@@ -37,7 +37,7 @@ public record RecordEvaluator(SourceRecord record, Verdict verdict) {
     }
     // For an undecidable key, the source agent knows the cause.
     if (inspection != null && gap != null && gap.status() != GapStatus.UNDECIDABLE) {
-      return evaluateUncommittedGap(gap, inspection.lagMillis());
+      return evaluateUncommittedGap(gap, inspection);
     }
     if (!verdict.canProveKeys()) {
       return ViewAnswer.createUnknown(verdict);
@@ -56,14 +56,17 @@ public record RecordEvaluator(SourceRecord record, Verdict verdict) {
         .findFirst();
   }
 
-  private ViewAnswer evaluateUncommittedGap(GapGroup gap, long lagMillis) {
+  private ViewAnswer evaluateUncommittedGap(GapGroup gap, KeyInspection inspection) {
+    boolean isOverdue =
+        inspection.problem() != null && inspection.problem().reason() == Reason.RECORD_OVERDUE;
     boolean isMissedWrite = gap.validUntil() != Positions.NONE;
     if (isMissedWrite
+        && !isOverdue
         && !mayBeInFinding(gap.fromPosition())
         && !coversPosition(verdict.unconfirmedGaps().stream(), gap.fromPosition())
         && gap.status() == GapStatus.UNCONFIRMED
         && gap.ageMillis() <= GapSummary.GRACE_MILLIS) {
-      return ViewAnswer.createBehind(Math.max(lagMillis, gap.ageMillis()));
+      return ViewAnswer.createBehind(Math.max(inspection.lagMillis(), gap.ageMillis()));
     }
     Problem problem =
         gap.status() == GapStatus.OVERDUE

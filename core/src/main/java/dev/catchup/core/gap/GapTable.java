@@ -273,6 +273,11 @@ public final class GapTable {
         new Round(id, ++roundNumber), evaluation, summarizeGaps(scan, evaluation, rule));
   }
 
+  /** Returns the position through which a pending entry may have been applied and lost, or NONE. */
+  public long findUnobservedPosition() {
+    return stallTimer.findUnobservedPosition(lastRead, lastRule);
+  }
+
   /** Returns one key as a group of one, unless it is correct or only late. */
   public Optional<GapGroup> findGap(KeyId key) {
     return Optional.ofNullable(rows.findRow(key)).map(this::describeKey);

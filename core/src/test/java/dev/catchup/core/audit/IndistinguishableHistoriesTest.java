@@ -107,22 +107,6 @@ class IndistinguishableHistoriesTest {
     assertThat(listConfirmed(fixture.runRounds(60))).hasSize(1);
   }
 
-  /** The applier has stalled before both inserts. */
-  @Test
-  @ExpectedToFail(value = "K4", withExceptions = AssertionError.class)
-  void explainsNoLostRecordAsLateWithANewGapTable() {
-    AuditFixture fixture = createSnapshot();
-    for (int key = 500; key < 502; key++) {
-      fixture.commitEntry(fixture.head + 1, key, 1);
-      fixture.putRecord(key, Positions.NONE, 1);
-      fixture.deleteRecord(key);
-    }
-    fixture.advanceTime(AuditFixture.GAP_TIMEOUT);
-    fixture.runRounds(2);
-
-    assertThat(fixture.keeper.getTable().findGap(AuditFixture.hashKey(501))).isPresent();
-  }
-
   /** The view names another table, or a wrong field. */
   @Test
   @ExpectedToFail(value = "K95", withExceptions = AssertionError.class)

@@ -259,6 +259,29 @@ class UnclaimedCopyTest {
   }
 
   @Test
+  void reportsEntriesBeforeTheTableAsUnobservedWhileTheCopyMakesNoProgress() {
+    AuditFixture unobserved = new AuditFixture(false);
+    for (int key = 0; key < 3; key++) {
+      unobserved.commitEntry(key, key, 1);
+    }
+    unobserved.runRounds(2);
+    unobserved.commitEntry(3, 3, 1);
+    unobserved.runRound();
+    assertThat(unobserved.keeper.getTable().findUnobservedPosition()).isEqualTo(2);
+
+    unobserved.putRecord(0, Positions.NONE, 1);
+    unobserved.runRounds(2);
+    assertThat(unobserved.keeper.getTable().findUnobservedPosition()).isEqualTo(Positions.NONE);
+
+    unobserved.runRounds(50);
+    assertThat(unobserved.keeper.getTable().findUnobservedPosition()).isEqualTo(2);
+
+    unobserved.copy.setWatermark(0);
+    unobserved.runRound();
+    assertThat(unobserved.keeper.getTable().findUnobservedPosition()).isEqualTo(Positions.NONE);
+  }
+
+  @Test
   void namesTheRowsThatDifferAtAFirstStartAsOverdue() {
     fixture.deleteRecord(5);
 

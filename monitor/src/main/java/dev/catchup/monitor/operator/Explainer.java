@@ -107,7 +107,7 @@ final class Explainer {
       for (PendingView view : pending.get(index)) {
         ViewAnswer answer =
             new RecordEvaluator(record, view.verdict())
-                .evaluateRecord(awaitInspection(view.inspection()));
+                .evaluateRecord(awaitInspection(record, view));
         answers.add(
             new Explanation.View(view.verdict().viewShard().view(), view.verdict(), answer));
       }
@@ -264,15 +264,27 @@ final class Explainer {
             (stub, observer) -> stub.findGap(gapRequest, observer)));
   }
 
-  private static @Nullable KeyInspection awaitInspection(@Nullable PendingInspection pending)
+  private @Nullable KeyInspection awaitInspection(SourceRecord record, PendingView view)
       throws InterruptedException {
+    PendingInspection pending = view.inspection();
     if (pending == null) {
       return null;
     }
     try {
       FindGapResponse response = AgentClient.awaitResponse(pending.gap());
-      return awaitState(pending.state())
-          .withGap(response.hasGap() ? ReportCodec.decodeGapGroup(response.getGap()) : null);
+      KeyInspection inspection =
+          awaitState(pending.state())
+              .withGap(response.hasGap() ? ReportCodec.decodeGapGroup(response.getGap()) : null);
+      if (!response.hasUnobservedPosition()
+          || record.position() > response.getUnobservedPosition()) {
+        return inspection;
+      }
+      return context
+          .config()
+          .get()
+          .findView(view.verdict().viewShard().view())
+          .map(config -> inspection.markUnobserved(config.gapTimeout()))
+          .orElse(inspection);
     } catch (AgentClient.CallException e) {
       return KeyInspection.createUnknown(
           new Problem(Reason.COPY_AGENT_UNREACHABLE, String.valueOf(e.getMessage())));
