@@ -96,6 +96,13 @@ public interface CopySink {
    */
   default void markStorageDamaged(int shard, String detail) {}
 
+  /**
+   * States whether a replica that this reader has not read is down, and may return with its rows. A
+   * finding may concern that replica alone, so a row that merely reads correct is no repair. The
+   * statement lasts until the next call.
+   */
+  default void setUnreadReplica(int shard, boolean hasUnreadReplica) {}
+
   /** Replaces a record, in a store that cannot hold two rows for one key. */
   void putRecord(int shard, KeyId key, long position, long rowHash);
 

@@ -156,6 +156,10 @@ public final class AuditedShard {
     session.markRowsUnreadable();
   }
 
+  synchronized void setUnreadReplica(boolean hasUnreadReplica) {
+    session.setUnreadReplica(hasUnreadReplica);
+  }
+
   synchronized void markStorageDamaged(Problem problem) {
     storageDamage = problem;
   }

@@ -98,6 +98,11 @@ sealed class IndexingSink implements CopySink permits PlacedRecords {
   }
 
   @Override
+  public void setUnreadReplica(int shard, boolean hasUnreadReplica) {
+    shardsByNumber[shard].setUnreadReplica(hasUnreadReplica);
+  }
+
+  @Override
   public void markStorageDamaged(int shard, String detail) {
     shardsByNumber[shard].markStorageDamaged(new Problem(Reason.COPY_UNREADABLE, detail));
   }

@@ -52,6 +52,11 @@ record RecordingSink(CopySink sink, Consumer<RowChange> recorder) implements Cop
   }
 
   @Override
+  public void setUnreadReplica(int shard, boolean hasUnreadReplica) {
+    sink.setUnreadReplica(shard, hasUnreadReplica);
+  }
+
+  @Override
   public void markStorageDamaged(int shard, String detail) {
     sink.markStorageDamaged(shard, detail);
   }

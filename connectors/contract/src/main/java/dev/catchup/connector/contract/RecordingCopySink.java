@@ -22,6 +22,7 @@ public final class RecordingCopySink implements CopySink {
     final Map<KeyId, List<Row>> rowsById = new HashMap<>();
 
     long watermark = Positions.NONE;
+    boolean hasUnreadReplica;
   }
 
   private final Map<Integer, ShardState> shards = new HashMap<>();
@@ -44,6 +45,10 @@ public final class RecordingCopySink implements CopySink {
   @Override
   public long getWatermark(int shard) {
     return shards.getOrDefault(shard, new ShardState()).watermark;
+  }
+
+  public boolean hasUnreadReplica(int shard) {
+    return shards.getOrDefault(shard, new ShardState()).hasUnreadReplica;
   }
 
   /** Returns every shard that any call has named. */
@@ -88,6 +93,11 @@ public final class RecordingCopySink implements CopySink {
     } else {
       unavailableShardConsumer.accept(shard);
     }
+  }
+
+  @Override
+  public void setUnreadReplica(int shard, boolean hasUnreadReplica) {
+    getShardState(shard).hasUnreadReplica = hasUnreadReplica;
   }
 
   @Override
