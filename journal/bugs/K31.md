@@ -1,7 +1,7 @@
 # K31: unsearchable OpenSearch writes are taken for searchable
 
 - IDs: K31
-- Status: open, narrowed twice; no statistic tells the remaining case from a searchable delete
+- Status: fixed
 - Test: RefreshTest.claimsNoUnlistedWriteThatFollowsRefreshWithinOneRound
 
 Found by a model-run review of the code, and reproduced on a real node. Lag can become a finding.
@@ -10,6 +10,8 @@ Found by a model-run review of the code, and reproduced on a real node. Lag can 
 
 **Fix.** An operation that no search has returned now also needs a refresh that ended after the round before it (`RefreshTest.claimsNoUnlistedWriteThatNoRefreshHasFollowed`).
 
-**What remains.** A refresh, the write and that force merge all fall between two rounds or before the first, the counts are inflated, and no refresh follows. The finding closes with the next refresh. Rejected: never trusting the counts, because an idle index whose last operation is a delete would then never report a skipped record (P2).
+That left a refresh, the write and the force merge within one round. So the reader now also profiles a search for the last sequence number. Lucene rewrites the range to `MatchNoDocsQuery` unless a searched segment has such a point, and a tombstone has one. In that case the write is not claimed. Checked on OpenSearch 3.5; a cluster that refuses the profile, or does not rewrite the range, is judged by the counts alone.
 
-**Cost.** None beyond indexes-2.
+Rejected: never trusting the counts, because an idle index whose last operation is a delete would then never report a skipped record (P2).
+
+**Cost.** One search and one more incremental read whenever a replica becomes idle after a delete.

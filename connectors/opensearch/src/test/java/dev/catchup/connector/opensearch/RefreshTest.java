@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that a write which no search shows yet is never claimed. */
 class RefreshTest extends IndexTestBase {
@@ -112,7 +111,6 @@ class RefreshTest extends IndexTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "K31", withExceptions = AssertionError.class)
   void claimsNoUnlistedWriteThatFollowsRefreshWithinOneRound() throws Exception {
     writeDeletedNestedObject();
     long writeNanos = writeUnlistedDocument();

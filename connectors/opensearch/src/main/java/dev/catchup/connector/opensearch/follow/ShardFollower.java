@@ -277,8 +277,25 @@ final class ShardFollower {
           isUnchanged
               || (searchedDocuments.isPresent()
                   && tracker.confirmSample(
-                      sample, searchedDocuments.get(), replica.getHighestSeqNo()));
+                      sample, searchedDocuments.get(), replica.getHighestSeqNo())
+                  && confirmLastOperation(replica, stats));
       tracker.addSample(sample, isSearchable, replica.getHighestSeqNo());
     }
+  }
+
+  /** Other deleted documents can pass for the tombstone of an operation that no search returns. */
+  private boolean confirmLastOperation(ReplicaFollower replica, ReplicaStats stats)
+      throws IOException {
+    if (replica.getHighestSeqNo() >= stats.maxSeqNo() || stats.uncommittedCount() <= 0) {
+      return true;
+    }
+    if (snapshots.lacksOperationsFrom(stats.replica(), stats.maxSeqNo())) {
+      return false;
+    }
+    // The refresh may have followed the last read.
+    try (ReplicaSnapshot snapshot = snapshots.openSnapshot(stats.replica(), scope)) {
+      replica.readChanges(snapshot, stats);
+    }
+    return true;
   }
 }

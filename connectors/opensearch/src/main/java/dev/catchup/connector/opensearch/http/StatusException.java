@@ -29,7 +29,7 @@ public final class StatusException extends IOException {
     return statusCode;
   }
 
-  boolean isOverload() {
+  public boolean isOverload() {
     return isOverload;
   }
 }

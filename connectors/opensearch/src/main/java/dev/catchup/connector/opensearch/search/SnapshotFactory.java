@@ -1,6 +1,7 @@
 package dev.catchup.connector.opensearch.search;
 
 import dev.catchup.connector.opensearch.http.RestClient;
+import dev.catchup.connector.opensearch.http.StatusException;
 import dev.catchup.connector.opensearch.metadata.IndexSettings;
 import dev.catchup.connector.opensearch.metadata.Replica;
 import java.io.IOException;
@@ -49,9 +50,7 @@ public final class SnapshotFactory implements AutoCloseable {
    * @param expectedMinSeqNo makes the search cheap if that document is not below it
    */
   public long fetchLastPrimaryTerm(Replica replica, long expectedMinSeqNo) throws IOException {
-    String path =
-        "%s/_search?allow_partial_search_results=false&search_pipeline=_none&%s"
-            .formatted(IndexSettings.formatPath(replica.index()), replica.formatPreference());
+    String path = formatSearchPath(replica);
     String request =
         """
         {"query": %s, "size": 1, "sort": {"_seq_no": {"order": "desc", "unmapped_type": "long"}},
@@ -65,6 +64,42 @@ public final class SnapshotFactory implements AutoCloseable {
       return expectedMinSeqNo > 0 ? fetchLastPrimaryTerm(replica, 0) : 1;
     }
     return hits.requiredAt("/0/_primary_term").asLong();
+  }
+
+  /**
+   * Returns true if the searched segments provably have no operation from {@code seqNo} on, not
+   * even the tombstone of a delete.
+   */
+  public boolean lacksOperationsFrom(Replica replica, long seqNo) throws IOException {
+    try {
+      // In an index without a mapping, every range is empty.
+      return isRangeEmpty(replica, seqNo) && !isRangeEmpty(replica, 0);
+    } catch (StatusException e) {
+      if (e.isOverload()) {
+        throw e;
+      }
+      // Without the profile, only the counts of the segments can decide.
+      return false;
+    }
+  }
+
+  /** Lucene rewrites a range by the bounds of its points, which include deleted documents. */
+  private boolean isRangeEmpty(Replica replica, long minSeqNo) throws IOException {
+    String request =
+        """
+        {"query": {"range": {"_seq_no": {"gte": %d}}}, "profile": true, "size": 1,
+         "track_total_hits": false, "_source": false}
+        """
+            .formatted(minSeqNo);
+    return PointInTime.sendWithPermit(client, searchPermits, formatSearchPath(replica), request)
+        .at("/profile/shards/0/searches/0/query/0/type")
+        .asString("")
+        .equals("MatchNoDocsQuery");
+  }
+
+  private static String formatSearchPath(Replica replica) {
+    return "%s/_search?allow_partial_search_results=false&search_pipeline=_none&%s"
+        .formatted(IndexSettings.formatPath(replica.index()), replica.formatPreference());
   }
 
   @Override
