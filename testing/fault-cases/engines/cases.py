@@ -183,8 +183,8 @@ def check_lagging_move_after_retention(case, trims_log=True):
     case.assert_missing(30)
 
 
-@register_case(control={"restarted_node": "second"})
-def check_replica_restart_closes_finding(case, restarted_node="first"):
+@register_case(control={"restarted_node": "second"}, replica_restart_without_checkpoint={"loses_agent_disk": True})
+def check_replica_restart_closes_finding(case, restarted_node="first", loses_agent_disk=False):
     """engines-3: the OpenSearch node whose replica has a corrupt document restarts, and keeps that document."""
     case.run_kafka("count-brokers")  # Creates the client before OpenSearchStore replaces case.servers.
     title, corrupt_title, store = "QZXJVKWPFYHB", "QZXJVJWPFYHB", OpenSearchStore(case)
@@ -200,6 +200,11 @@ def check_replica_restart_closes_finding(case, restarted_node="first"):
     add_note(case)
     store.processes[restarted_node].terminate()
     store.processes[restarted_node].wait()
+    if loses_agent_disk:
+        case.stop_nodes("agent")
+        shutil.rmtree(case.directory / "data/agent")
+        case.start_nodes("agent")
+        sleep_seconds(DETECTION_SECONDS)
     store.start_node(restarted_node)
     store.wait_for_green()
     sleep_seconds(DETECTION_SECONDS)

@@ -134,6 +134,7 @@ public final class ReportCodec {
             .setProgress(encodeProgress(result.progress()))
             .setAccountedDistance(result.progress().head() - gaps.accountedPosition())
             .setIsComplete(gaps.isComplete())
+            .setHasUnreadReplica(gaps.hasUnreadReplica())
             .setHasResolvedInitialGaps(gaps.hasResolvedInitialGaps())
             .setTransientGapCount(gaps.transientGapCount());
     gaps.groups().forEach(group -> proto.addGroups(encodeGapGroup(group)));
@@ -172,7 +173,8 @@ public final class ReportCodec {
             proto.getTransientGapCount(),
             Map.copyOf(proto.getRestoredCountsMap()),
             List.copyOf(Lists.transform(proto.getMovedKeysList(), ReportCodec::decodeMovedKeys)),
-            Set.copyOf(proto.getSnapshotGroupIdsList())),
+            Set.copyOf(proto.getSnapshotGroupIdsList()),
+            proto.getHasUnreadReplica()),
         proto.hasProblem() ? decodeProblem(proto.getProblem()) : null);
   }
 

@@ -26,9 +26,11 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,11 @@ public final class CopySession {
 
   /** What a snapshot states besides its changes. */
   private record Summary(
-      long watermark, long verifiedPosition, long maxVerifiedPosition, Digest root) {}
+      long watermark,
+      long verifiedPosition,
+      long maxVerifiedPosition,
+      boolean hasUnreadReplica,
+      Digest root) {}
 
   private static final int MAX_REPEATED_WRITE_COUNT = 4096;
 
@@ -64,6 +70,12 @@ public final class CopySession {
   private boolean areWritesOrdered;
   private @Nullable String selectionProblem;
   private long historyFloor = Positions.BEFORE_FIRST;
+
+  /**
+   * Null unless a replica is unread. Then it has the keys with a gap that were read incorrect or
+   * written since the last full read, so that their findings do not depend on that replica.
+   */
+  private @Nullable Set<KeyId> decidedKeys;
 
   /** The last writes of failed rounds. If the applier then stalls, only they show its position. */
   private List<StoredRecord> unevaluatedWrites = List.of();
@@ -126,6 +138,13 @@ public final class CopySession {
     hasUnreadableRows = true;
   }
 
+  /** States whether the store has a replica whose rows the index does not reflect. */
+  public void setUnreadReplica(boolean hasUnreadReplica) {
+    if (hasUnreadReplica == (decidedKeys == null)) {
+      decidedKeys = hasUnreadReplica ? new HashSet<>() : null;
+    }
+  }
+
   /** Makes the next round start a new session, as one with another source agent must. */
   public void endSession() {
     isEvaluated = false;
@@ -157,7 +176,11 @@ public final class CopySession {
                 hasStoredWatermark,
                 hasUnreadableRows,
                 findVisiblePosition(watermark),
-                selectionProblem));
+                selectionProblem,
+                decidedKeys));
+    if (decidedKeys != null) {
+      decidedKeys.removeIf(key -> !index.hasSnapshot() || !table.hasGap(key, false));
+    }
     selectionProblem = null;
     isEvaluated = false;
     isPositionless = index.isPositionless();
@@ -190,6 +213,7 @@ public final class CopySession {
             hasStoredWatermark ? watermark : table.getWatermark(),
             request.verifiedPosition(),
             maxVerifiedPosition,
+            decidedKeys != null,
             index.getDigests().computeRoot());
     boolean isRepeated =
         !isStarting && summary.equals(previous) && changes.isEmpty() && table.isEmpty();
@@ -247,6 +271,12 @@ public final class CopySession {
       return Optional.empty();
     }
     Predicate<KeyState> isHeld = keys.isProven() ? _ -> true : createSnapshotCheck(keys);
+    Set<KeyId> roundKeys = round.read().decidedKeys();
+    if (roundKeys != null) {
+      keys.states().stream()
+          .filter(state -> state.type() == KeyState.Type.INCORRECT && isHeld.test(state))
+          .forEach(state -> roundKeys.add(state.getKey()));
+    }
     AuditResult result =
         table.applyEvaluation(evaluation, isHeld, round.read(), policy, hasViewMatched);
     if (index.hasSnapshot()) {
@@ -307,6 +337,9 @@ public final class CopySession {
     private final boolean hasStoredWatermark;
     private final Map<KeyId, StoredRecord> removedRecords;
 
+    /** The changes of a full read are no writes. */
+    private final @Nullable Set<KeyId> writtenKeys = index.hasSnapshot() ? decidedKeys : null;
+
     ChangeCollector(
         GapTable table,
         boolean sendsWrites,
@@ -339,6 +372,9 @@ public final class CopySession {
         long fingerprint) {
       boolean isRemoval = fingerprint == ABSENT && oldFingerprint != ABSENT;
       table.markWritten(keyHigh, keyLow, isRemoval && !hasStoredWatermark);
+      if (writtenKeys != null && table.hasGap(new KeyId(keyHigh, keyLow), false)) {
+        writtenKeys.add(new KeyId(keyHigh, keyLow));
+      }
       // Only the source can tell whether a record that came and went within a round was lost.
       if (fingerprint == ABSENT && oldFingerprint == ABSENT) {
         StoredRecord removed = removedRecords.get(new KeyId(keyHigh, keyLow));

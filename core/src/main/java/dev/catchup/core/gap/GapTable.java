@@ -252,7 +252,7 @@ public final class GapTable {
             read.visiblePosition(),
             evaluation.historyFloor(),
             isUnmatched,
-            new RepairRule(policy, progress.firstPosition(), elapsedNanos, mayHaveMoved),
+            new RepairRule(policy, progress.firstPosition(), elapsedNanos, mayHaveMoved, read),
             watermarks.getSettledPosition(),
             read.hasStoredWatermark()
                 ? Positions.NONE

@@ -19,7 +19,11 @@ import java.util.function.Predicate;
  * @param mayHaveMoved whether another shard of the same store may now lack the record of a key
  */
 record RepairRule(
-    GapPolicy policy, long firstPosition, long elapsedNanos, Predicate<KeyId> mayHaveMoved) {
+    GapPolicy policy,
+    long firstPosition,
+    long elapsedNanos,
+    Predicate<KeyId> mayHaveMoved,
+    StoreRead read) {
   /**
    * Returns whether {@code state} proves a repair. A record that the copy has not changed must be
    * the latest version, since the source may only have passed through its content.
@@ -33,6 +37,7 @@ record RepairRule(
                 && (gap.position() >= firstPosition || gap.kind() == GapKind.UNEXPECTED))
             || gap.isUnmatched();
     return isKnown
+        && read.canShowRepair(state.getKey())
         && !(state.isAbsent() && mayHaveMoved.test(state.getKey()))
         && state.validUntil() >= gap.position()
         && (!gap.hasRecordOf(state) || state.validUntil() == Positions.MAX);

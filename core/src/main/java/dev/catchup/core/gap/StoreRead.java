@@ -1,5 +1,7 @@
 package dev.catchup.core.gap;
 
+import dev.catchup.spi.KeyId;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasUnreadableRows whether the last scan omitted rows whose storage is damaged
  * @param visiblePosition the store may hide the writes of later entries, although it claims them
  * @param selectionProblem why the options select none of the store's rows; null if they select any
+ * @param decidedKeys null unless a replica is unread; then the only keys whose repair a read shows
  */
 public record StoreRead(
     long startNanos,
@@ -17,4 +20,13 @@ public record StoreRead(
     boolean hasStoredWatermark,
     boolean hasUnreadableRows,
     long visiblePosition,
-    @Nullable String selectionProblem) {}
+    @Nullable String selectionProblem,
+    @Nullable Set<KeyId> decidedKeys) {
+  boolean hasUnreadReplica() {
+    return decidedKeys != null;
+  }
+
+  boolean canShowRepair(KeyId key) {
+    return decidedKeys == null || decidedKeys.contains(key);
+  }
+}

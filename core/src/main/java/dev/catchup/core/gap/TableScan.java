@@ -135,7 +135,7 @@ final class TableScan {
     return new AuditResult(
         round,
         progress,
-        gaps.withSnapshotGroupIds(snapshotGroupIds),
+        gaps.withSnapshotGroupIds(snapshotGroupIds).withUnreadReplica(read.hasUnreadReplica()),
         problem != null ? problem : findAmbiguousLag(progress));
   }
 

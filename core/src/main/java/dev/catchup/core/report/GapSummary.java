@@ -19,6 +19,7 @@ import java.util.Set;
  *     that has grown since
  * @param snapshotGroupIds the groups with a key whose position is that of a snapshot, and so only
  *     an upper bound
+ * @param hasUnreadReplica whether a replica of the store may hold damage that the round did not see
  */
 public record GapSummary(
     List<GapGroup> groups,
@@ -29,7 +30,8 @@ public record GapSummary(
     long transientGapCount,
     Map<Long, Long> restoredCounts,
     List<MovedKeys> movedKeys,
-    Set<Long> snapshotGroupIds) {
+    Set<Long> snapshotGroupIds,
+    boolean hasUnreadReplica) {
   /** An unconfirmed gap that is no older than this is taken for an entry in flight. */
   public static final long GRACE_MILLIS = 2_000;
 
@@ -50,7 +52,8 @@ public record GapSummary(
         transientGapCount,
         restoredCounts,
         List.of(),
-        Set.of());
+        Set.of(),
+        false);
   }
 
   /** Returns the summary of a table that has found every key correct through {@code position}. */
@@ -59,19 +62,28 @@ public record GapSummary(
   }
 
   public GapSummary withGroups(List<GapGroup> newGroups) {
-    return copySummary(newGroups, movedKeys, snapshotGroupIds);
+    return copySummary(newGroups, movedKeys, snapshotGroupIds, hasUnreadReplica);
   }
 
   public GapSummary withMovedKeys(List<MovedKeys> newMovedKeys) {
-    return copySummary(groups, newMovedKeys, snapshotGroupIds);
+    return copySummary(groups, newMovedKeys, snapshotGroupIds, hasUnreadReplica);
   }
 
   public GapSummary withSnapshotGroupIds(Set<Long> groupIds) {
-    return copySummary(groups, movedKeys, Set.copyOf(groupIds));
+    return copySummary(groups, movedKeys, Set.copyOf(groupIds), hasUnreadReplica);
+  }
+
+  public GapSummary withUnreadReplica(boolean isUnread) {
+    return isUnread == hasUnreadReplica
+        ? this
+        : copySummary(groups, movedKeys, snapshotGroupIds, isUnread);
   }
 
   private GapSummary copySummary(
-      List<GapGroup> newGroups, List<MovedKeys> newMovedKeys, Set<Long> newSnapshotGroupIds) {
+      List<GapGroup> newGroups,
+      List<MovedKeys> newMovedKeys,
+      Set<Long> newSnapshotGroupIds,
+      boolean isUnread) {
     return new GapSummary(
         newGroups,
         addedCountsOfEmptyGroups,
@@ -81,6 +93,7 @@ public record GapSummary(
         transientGapCount,
         restoredCounts,
         newMovedKeys,
-        newSnapshotGroupIds);
+        newSnapshotGroupIds,
+        isUnread);
   }
 }

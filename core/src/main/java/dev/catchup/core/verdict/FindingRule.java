@@ -143,6 +143,7 @@ final class FindingRule {
    * The owner has its group, empty               closes as repaired
    * A trimmed log may not name its keys          unchanged
    * It is of another history                     its range becomes the present head
+   * A replica of the store is unread             unchanged
    * The verified position has passed it          closes as repaired
    * The accounted position has passed it         closes as merged into the findings below its end
    * Otherwise                                    unchanged
@@ -174,6 +175,9 @@ final class FindingRule {
     }
     if (!finding.historyId().equals(progress.historyId())) {
       return Optional.of(updateFinding(finding, moveGroup(recorded)));
+    }
+    if (result.gaps().hasUnreadReplica()) {
+      return Optional.empty();
     }
     // A gap's position is at least 0, which an empty source never verifies.
     long toPosition =

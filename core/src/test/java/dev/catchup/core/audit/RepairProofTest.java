@@ -186,6 +186,44 @@ class RepairProofTest {
     assertThat(fixture.runRound().gaps().addedCountsOfEmptyGroups()).containsEntry(groupId, 1L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAKeyUntilItIsRewrittenOrEveryReplicaIsRead(boolean isRewritten) throws IOException {
+    fixture.replicateWrite(500, 1);
+    fixture.putRecord(500, fixture.head, -1);
+    long groupId = confirmGap();
+    fixture.restartCopyAgent(fixture.keeper.getBackup());
+    fixture.copy.reset();
+    for (int key = 0; key < 100; key++) {
+      fixture.putRecord(key, key, key);
+    }
+    fixture.putRecord(500, fixture.head, 1);
+    fixture.copy.setWatermark(fixture.head);
+    fixture.copy.setUnreadReplica(true);
+
+    AuditResult result = fixture.runRounds(3);
+    assertGroup(result, groupId, GapKind.CORRUPT, fixture.head);
+    assertThat(result.gaps().hasUnreadReplica()).isTrue();
+
+    if (isRewritten) {
+      fixture.putRecord(500, fixture.head, 1);
+    } else {
+      fixture.copy.setUnreadReplica(false);
+    }
+    assertThat(fixture.runRound().gaps().addedCountsOfEmptyGroups()).containsEntry(groupId, 1L);
+  }
+
+  @Test
+  void acceptsTheRepairOfAGapThatWasFoundWithoutTheUnreadReplica() {
+    fixture.copy.setUnreadReplica(true);
+    fixture.deleteRecord(7);
+    long groupId = confirmGap();
+
+    fixture.skipWrite(7, null);
+
+    assertThat(fixture.runRounds(3).gaps().addedCountsOfEmptyGroups()).containsEntry(groupId, 1L);
+  }
+
   private long confirmGap() {
     return listConfirmed(fixture.runRounds(50)).getFirst().id();
   }

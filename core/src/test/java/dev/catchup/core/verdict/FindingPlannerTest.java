@@ -53,6 +53,18 @@ class FindingPlannerTest {
   }
 
   @Test
+  void closesNoOrphanByPositionWhileAReplicaIsUnread() {
+    MonitorFixture leader = new MonitorFixture();
+    leader.commitResult(buildResult(1, 1, createGroup(7, 50, 52, true, 0)));
+
+    leader.commitResult(buildResult(2, 1).withUnreadReplica());
+    assertThat(leader.getVerdict().findings()).hasSize(1);
+
+    leader.commitResult(buildResult(2, 2));
+    assertThat(leader.getVerdict().findings()).isEmpty();
+  }
+
+  @Test
   void opensNoFindingFromAReadDuringAPause() {
     applyCommand(
         new Command.SetThrottle(

@@ -133,6 +133,7 @@ final class MonitorFixture {
     private Map<Long, Long> restoredCounts = Map.of();
     private List<MovedKeys> movedKeys = List.of();
     private Set<Long> snapshotGroupIds = Set.of();
+    private boolean hasUnreadReplica;
     private long firstPosition;
     private Problem problem;
     private boolean hasResolvedInitialGaps = true;
@@ -187,6 +188,11 @@ final class MonitorFixture {
       return this;
     }
 
+    ResultBuilder withUnreadReplica() {
+      hasUnreadReplica = true;
+      return this;
+    }
+
     ResultBuilder withFirstPosition(long value) {
       firstPosition = value;
       return this;
@@ -219,7 +225,8 @@ final class MonitorFixture {
               0,
               restoredCounts,
               movedKeys,
-              snapshotGroupIds),
+              snapshotGroupIds,
+              hasUnreadReplica),
           watermark > HEAD ? new Problem(Reason.WATERMARK_AHEAD_OF_SOURCE, "") : problem);
     }
 

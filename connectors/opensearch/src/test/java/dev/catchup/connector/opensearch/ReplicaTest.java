@@ -136,6 +136,32 @@ class ReplicaTest extends IndexTestBase {
   }
 
   @Test
+  void reportsUnreadReplicaOnlyIfItHadFiles() throws Exception {
+    index = cluster.createIndex("{}");
+    sendRequest("PUT", "/_doc/1?refresh", "{}");
+    String node = findReplicaDataPath().getParent().getFileName().toString();
+    sendRequest(
+        "PUT",
+        "/_settings",
+        "{\"number_of_replicas\": 2, \"routing.allocation.enable\": \"none\"}");
+    CopyFollower earlier = followIndex(index, Map.of());
+    assertThat(earlier.getSink().hasUnreadReplica(0)).isFalse();
+
+    cluster.sendRequest(
+        "POST",
+        "/_cluster/reroute",
+        "{\"commands\": [{\"cancel\": {\"index\": \"%s\", \"shard\": 0, \"node\": \"%s\"}}]}"
+            .formatted(index, node));
+    earlier.readChanges();
+    CopyFollower later = followIndex(index, Map.of());
+    assertThat(earlier.getSink().hasUnreadReplica(0)).isFalse();
+    assertThat(later.getSink().hasUnreadReplica(0)).isTrue();
+
+    sendRequest("PUT", "/_settings", "{\"routing.allocation.enable\": \"all\"}");
+    later.readUntil(() -> assertThat(later.getSink().hasUnreadReplica(0)).isFalse());
+  }
+
+  @Test
   void showsOldestStateUntilEveryReplicaHasRefreshed() throws Exception {
     index = cluster.createIndex("{\"settings\": {\"refresh_interval\": -1}}");
     sendRequest("PUT", "/_doc/updated", "{\"v\": 1}");

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The options of one copy; see {@link ReplicaStats#fetchAll} for {@code replicaNumber}. */
+/** The options of one copy; see {@link ReplicaStats#parseShards} for {@code replicaNumber}. */
 public record IndexOptions(
     Endpoint endpoint,
     String index,

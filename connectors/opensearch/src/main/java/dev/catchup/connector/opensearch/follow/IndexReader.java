@@ -204,6 +204,8 @@ public final class IndexReader implements CopyReader {
     for (ShardRead read : reads.values()) {
       read.follower().emitRows(read.state(), sink);
     }
+    boolean hasUnreadReplica = shards.stream().anyMatch(ShardFollower::hasUnreadReplica);
+    sourceShards.forEach(shard -> sink.setUnreadReplica(shard, hasUnreadReplica));
     localFiles.checkFiles(listReplicas());
     return true;
   }

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +50,13 @@ final class ReplicaMerger {
   private final Map<KeyId, Divergence> divergences = new HashMap<>();
   private int configuredReplicaCount = Integer.MAX_VALUE;
   private boolean isDivergenceLogged;
+  private int leasedReplicaCount;
+
+  /** Null until one read had every leased replica; then the rows that a refresh may make agree. */
+  private @Nullable Set<KeyId> undecidedRowIds;
+
+  /** The highest sequence number in that read. */
+  private long firstCompleteSeqNo;
 
   ReplicaMerger(RowEmitter emitter) {
     this.emitter = emitter;
@@ -60,6 +69,16 @@ final class ReplicaMerger {
   /** The {@code count} includes the primary. */
   void setConfiguredReplicaCount(int count) {
     configuredReplicaCount = count;
+  }
+
+  /** The {@code count} includes the absent replicas that may return with their files. */
+  void setLeasedReplicaCount(int count) {
+    leasedReplicaCount = count;
+  }
+
+  /** Returns whether an earlier reader may have seen a divergence that this one could not. */
+  boolean hasUnreadReplica() {
+    return undecidedRowIds == null || !undecidedRowIds.isEmpty();
   }
 
   void restoreDivergence(Divergence divergence) {
@@ -129,6 +148,31 @@ final class ReplicaMerger {
       }
     }
     deleteBounds.trim();
+    updateUndecidedRows(replicas);
+  }
+
+  private void updateUndecidedRows(List<ReplicaFollower> replicas) {
+    if (undecidedRowIds == null
+        && replicas.size() >= Math.min(leasedReplicaCount, configuredReplicaCount)) {
+      undecidedRowIds = new HashSet<>(deleteBounds.keySet());
+      firstCompleteSeqNo =
+          replicas.stream()
+              .mapToLong(replica -> replica.getTable().getLastSeqNo())
+              .max()
+              .orElse(-1);
+    }
+    if (undecidedRowIds != null) {
+      undecidedRowIds.removeIf(rowId -> isDecided(rowId, replicas));
+    }
+  }
+
+  /** A rewrite decides a row too, since the replicas may never agree on a hot document. */
+  private boolean isDecided(KeyId rowId, List<ReplicaFollower> replicas) {
+    return !deleteBounds.containsKey(rowId)
+        || divergences.containsKey(rowId)
+        || replicas.stream()
+            .map(replica -> replica.getTable().findRow(rowId))
+            .anyMatch(row -> row != null && row.seqNo() > firstCompleteSeqNo);
   }
 
   /** Returns whether a replica keeps {@code oldest} although it has shown what replaced it. */

@@ -121,7 +121,12 @@ final class ShardFollower {
    */
   void emitRows(IndexState state, CopySink sink) throws IOException {
     merger.setConfiguredReplicaCount(state.getSettings().maxReplicaCount());
+    merger.setLeasedReplicaCount(state.countLeasedReplicas(indexShard));
     merger.emitRows(replicas, () -> state.fetchMaxSeqNo(indexShard), sink);
+  }
+
+  boolean hasUnreadReplica() {
+    return merger.hasUnreadReplica();
   }
 
   void listKeys(int sourceShard, Consumer<String> consumer) throws IOException {

@@ -31,27 +31,30 @@ public record ReplicaStats(
     long uncommittedCount,
     String commitId) {
 
+  /** Returns the statistics of each replica that responds, by shard number. */
+  static JsonNode fetchShards(RestClient client, IndexSettings settings) throws IOException {
+    return client
+        .fetchJson(
+            IndexSettings.formatPath(settings.name())
+                + "/_stats/docs,refresh,segments?level=shards")
+        .path("indices")
+        .path(settings.name())
+        .path("shards");
+  }
+
   /**
    * Returns the audited replicas of each shard: the primary first, then by node ID.
    *
    * @param replicaNumber an index into that order, or null for all that serve searches
    */
-  public static Map<Integer, List<ReplicaStats>> fetchAll(
-      RestClient client, IndexSettings settings, @Nullable Long replicaNumber) throws IOException {
+  public static Map<Integer, List<ReplicaStats>> parseShards(
+      JsonNode shards, IndexSettings settings, @Nullable Long replicaNumber) throws IOException {
     long requiredNumber = Objects.requireNonNullElse(replicaNumber, 0L);
     if (requiredNumber > 0 && settings.hasSegmentReplication()) {
       throw new ConfigurationMismatchException(
           "index %s uses segment replication, so a replica can only be audited with its primary; remove the option replica"
               .formatted(settings.name()));
     }
-    JsonNode shards =
-        client
-            .fetchJson(
-                IndexSettings.formatPath(settings.name())
-                    + "/_stats/docs,refresh,segments?level=shards")
-            .path("indices")
-            .path(settings.name())
-            .path("shards");
     Map<Integer, List<ReplicaStats>> stats = new TreeMap<>();
     for (int shard : settings.searchedShards()) {
       List<ReplicaStats> replicas =

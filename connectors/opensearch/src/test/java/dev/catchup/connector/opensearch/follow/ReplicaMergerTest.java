@@ -27,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Models replicas that lose an operation, which no request to a real cluster brings about. */
 class ReplicaMergerTest {
@@ -141,14 +140,18 @@ class ReplicaMergerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "engines-3", withExceptions = AssertionError.class)
-  void keepsDamageOfAbsentReplicaWithoutCheckpoint() throws IOException {
+  void reportsUnreadReplicaUntilItsDamageIsEmitted() throws IOException {
     loseOperationOnFirstReplica(new Operation(0, false));
-    ReplicaMerger newMerger = new ReplicaMerger(emitter);
-    merger.listPendingRowIds().forEach(newMerger::markChanged);
-    newMerger.emitRows(replicas.subList(1, 3), () -> log.size() - 1, sink);
+    ReplicaMerger previous = merger;
+    merger = new ReplicaMerger(emitter);
+    merger.setLeasedReplicaCount(3);
+    previous.listPendingRowIds().forEach(merger::markChanged);
+    assertThat(countDamagedRows(replicas.subList(1, 3))).isZero();
+    assertThat(merger.hasUnreadReplica()).isTrue();
 
-    assertThat(sink.getRows(0)).noneMatch(row -> intactHashes.contains(row.rowHash()));
+    previous.listPendingRowIds().forEach(merger::markChanged);
+    assertThat(countDamagedRows()).isOne();
+    assertThat(merger.hasUnreadReplica()).isFalse();
   }
 
   private void loseOperationOnFirstReplica(Operation operation) throws IOException {
