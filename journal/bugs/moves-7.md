@@ -18,3 +18,11 @@ with an old disk, it trusts the witnesses that missed the entry, and forms a maj
 delays a finding, with the verdict `UNKNOWN`, until the last monitor is upgraded or half of the copy agents respond.
 
 **Not tried.** Appending the entry, and hiding its finding until every member has synced it. An older monitor would still show it at once.
+
+A second design closes both paths to a loss, but was not implemented, because it changes recovery in three places for a delay that
+ends with the upgrade:
+
+1. The leader appends an empty entry that it tells no witness of, and waits until every member has synced it.
+2. A starting monitor distrusts the witnesses if a member without `log-metadata` is ahead of them. This covers an upgraded monitor
+   that lost the announcement with its disk.
+3. A monitor that is behind such an announcement gives it as its last position in `GetStatus`, so that an older monitor takes it as its floor.
