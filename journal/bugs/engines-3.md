@@ -15,3 +15,5 @@ A new reader may lack that memory, as above 3M documents or after a lost disk. I
 **Limits.** For a new reader, a replica whose lease has ended (after 12 hours, or once it is far behind) counts as replaced, because OpenSearch then recovers it from the primary's files. With the option `replica`, the view is whichever copy has that number.
 
 **Cost.** A delete repairs such a document only once the replica is back or replaced. So does any repair that was made while both the replica and the agent were down. `AuditResultProto` has a new field, which older monitors ignore.
+
+One run of the fault case found no damage before any restart. Its files were not kept, so it is unknown whether the bit was flipped. The case now checks that.

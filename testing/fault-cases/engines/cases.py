@@ -196,6 +196,8 @@ def check_replica_restart_closes_finding(case, restarted_node="first", loses_age
     for path in (case.directory / "copy/first").glob("data/nodes/0/indices/*/0/index/*.cfs"):
         with open(path, "r+b") as file:
             file.write(path.read_bytes().replace(title.encode(), corrupt_title.encode()))
+    if corrupt_title not in str(case.call_opensearch("GET", f"{case.identifier}/_search?q=id:7&preference=_only_nodes:first")):
+        raise RuntimeError("document 7 is intact, because no *.cfs file has its title in one piece")
     case.assert_missing(7)
     add_note(case)
     store.processes[restarted_node].terminate()
