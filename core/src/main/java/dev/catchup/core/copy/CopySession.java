@@ -178,9 +178,7 @@ public final class CopySession {
                 findVisiblePosition(watermark),
                 selectionProblem,
                 decidedKeys));
-    if (decidedKeys != null) {
-      decidedKeys.removeIf(key -> !index.hasSnapshot() || !table.hasGap(key, false));
-    }
+    pruneDecidedKeys(table);
     selectionProblem = null;
     isEvaluated = false;
     isPositionless = index.isPositionless();
@@ -299,6 +297,12 @@ public final class CopySession {
   public void readCheckpoint(CheckpointInput input) throws IOException {
     storedWatermark = input.readPosition();
     index.readCheckpoint(input);
+  }
+
+  private void pruneDecidedKeys(GapTable table) {
+    if (decidedKeys != null) {
+      decidedKeys.removeIf(key -> !index.hasSnapshot() || !table.hasGap(key, false));
+    }
   }
 
   private SessionStart createStart(GapTable table, boolean hasStoredWatermark) {

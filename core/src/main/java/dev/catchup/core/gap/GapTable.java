@@ -283,9 +283,7 @@ public final class GapTable {
     return Optional.ofNullable(rows.findRow(key)).map(this::describeKey);
   }
 
-  /**
-   * Returns whether {@code key} has a gap; if {@code needsGroup}, one that belongs to a finding.
-   */
+  /** Returns whether {@code key} has a gap; if {@code needsGroup}, one that is in a finding. */
   public boolean hasGap(KeyId key, boolean needsGroup) {
     TrackedKey row = rows.findRow(key);
     return row != null && row.gap() != null && (!needsGroup || row.gap().hasGroup());
