@@ -1,7 +1,13 @@
-# migrations-6: during the upgrade, `catchup backup` says that the monitors lack notes which they have (regression of 18852f35)
+# migrations-6: during an upgrade, `catchup backup` said that the monitors lack notes
 
 - IDs: migrations-6
-- Status: open, no fix tried
-- Test: the fault case `mixed-backup` (expected to fail)
+- Status: fixed
+- Test: BackupCommandsTest.archivesTheBackupThatAMonitorOfAnEarlierReleaseReplaces
 
-Found by a model-run test on real processes. [Its report](../../testing/fault-cases/migrations/FINDS.md) has the trigger, the effect and the cause.
+A model-run test took one backup from an upgraded monitor, and the next from one of 73584b5f. The command failed and advised a restore.
+
+**Cause.** A response without `open_note_ids` counted as one without notes.
+
+**Fix.** If the versions differ in either direction, the existing file is kept under another name.
+
+**Cost.** One more file, `FILE.v2`, after such a pair of backups.

@@ -1,7 +1,13 @@
-# migrations-7: both releases state the version 0.2.0-SNAPSHOT, so an unfinished upgrade is invisible
+# migrations-7: both releases stated the same version, so an unfinished upgrade was invisible
 
 - IDs: migrations-7
-- Status: open, no fix tried
-- Test: the fault case `release-version` (expected to fail)
+- Status: fixed
+- Test: the fault case `release-version`
 
-Found by a model-run test on real processes. [Its report](../../testing/fault-cases/migrations/FINDS.md) has the trigger, the effect and the cause.
+A model-run test upgraded some nodes from 73584b5f, and `catchup nodes` showed one version and no problem.
+
+**Cause.** The version in `pom.xml` had not changed.
+
+**Fix.** It is 0.3.0-SNAPSHOT.
+
+**Cost.** None.
