@@ -128,5 +128,22 @@ def check_insert_after_truncation(case, truncates=True, has_watermark=False):
     case.assert_status_absent("MISSING", 50)
 
 
+@register_case(control={"first_key": 2001})
+def check_reinsert_after_truncation(case, first_key=1):
+    """logs-5: the first insert that an idle partition gets after a TRUNCATE has a truncated key. The applier stalls before it."""
+    case.create_topic(2)
+    case.create_sink()
+    case.replicate_rows(build_rows(1, 50), build_event, partition=1)
+    case.replicate_rows(build_rows(51, 100), build_event, partition=0)
+    case.audit_sink({"format": "debezium"}, gap_timeout="10s")
+    case.assert_baseline()
+    truncate_table(case, 1000)
+    case.assert_intact()
+    rows = build_rows(first_key, first_key + 4, "new title")
+    case.produce_records({key: build_event(row, lsn=2000 + key) for key, row in rows.items()}, partition=1)
+    case.assert_status_absent("MISSING", 20)
+    case.observations.append(case.describe_positions())
+
+
 if __name__ == "__main__":
     sys.exit(main(sys.argv[1:]))

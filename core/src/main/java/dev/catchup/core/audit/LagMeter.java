@@ -1,5 +1,6 @@
 package dev.catchup.core.audit;
 
+import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.spi.KeyId;
@@ -67,7 +68,9 @@ final class LagMeter {
     boolean lacksOtherEntry =
         model
             .streamLateKeys()
-            .anyMatch(key -> key.validUntil < position && !key.key.equals(lastKey));
+            .filter(key -> key.validUntil < position)
+            .anyMatch(
+                key -> !key.key.equals(lastKey) || key.heldFingerprint != Fingerprints.ABSENT);
     return lacksOtherEntry ? firstEntry : lastEntry;
   }
 }

@@ -376,6 +376,7 @@ public final class SourceShard {
               history.findIndexAbove(position - 1), history.findIndexAbove(position))
           .limit(maxCount)
           .mapToObj(entry -> new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry)))
+          .distinct()
           .toList();
     }
     return LongStream.iterate(
@@ -466,8 +467,14 @@ public final class SourceShard {
     int projectionCount = projectionIds.size();
     long entry = index.getEntryIndex(slot);
     long previousPosition = index.getPosition(slot);
-    // Of several writes to a key at one position, only the last is ever visible.
-    if (previousPosition != position || entry < history.getFirstIndex()) {
+    // Of several writes to a key at one position, only the last is ever visible. But a copy applies
+    // a truncation from another shard of a log before the record that shares its position.
+    boolean followsTruncation =
+        position == getTruncationBound()
+            && snapshotPosition == Positions.NONE
+            && fingerprints != null
+            && index.isDeleted(slot);
+    if (previousPosition != position || followsTruncation || entry < history.getFirstIndex()) {
       entry =
           history.appendEntry(
               index.getKeyHigh(slot),

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A TRUNCATE from another shard takes a position, and the shard's next record takes it again. */
 class SharedPositionTest {
@@ -67,7 +66,6 @@ class SharedPositionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "logs-5", withExceptions = AssertionError.class)
   void confirmsNoPendingInsertOfTruncatedKeyUnderStoredWatermark() {
     fixture.copy.setWatermark(SHARED_POSITION - 1);
     auditRecords(false);
@@ -76,6 +74,17 @@ class SharedPositionTest {
     commitInsert(3);
 
     assertThat(fixture.runRounds(50).gaps().groups()).noneMatch(GapGroup::isConfirmed);
+    assertThat(fixture.runRound().progress().verifiedPosition()).isEqualTo(SHARED_POSITION - 1);
+    assertThat(fixture.source.listKeysAt(SHARED_POSITION, 100)).doesNotHaveDuplicates();
+
+    fixture.copy.setWatermark(SHARED_POSITION);
+    assertThat(fixture.runRounds(50).gaps().groups())
+        .filteredOn(GapGroup::isConfirmed)
+        .extracting(GapGroup::fromPosition)
+        .containsExactly((long) SHARED_POSITION);
+
+    fixture.putRecord(3, SHARED_POSITION, 77);
+    assertThat(fixture.runRound().gaps().groups()).isEmpty();
   }
 
   private void auditRecords(boolean isCompacted) {
