@@ -35,6 +35,9 @@ final class KeyStateCodec {
     if (request.maxVerifiedPosition() != Positions.MAX) {
       proto.setMaxVerifiedPosition(request.maxVerifiedPosition());
     }
+    if (request.listedPosition() != Positions.MAX) {
+      proto.setListedPosition(request.listedPosition());
+    }
     if (!request.records().isEmpty()) {
       proto.setRecords(DigestCodec.encodeRecords(request.records()));
     }
@@ -54,7 +57,8 @@ final class KeyStateCodec {
         Math.max(0, proto.getKeyLimit()),
         proto.hasMaxVerifiedPosition()
             ? Math.max(Positions.BEFORE_FIRST, proto.getMaxVerifiedPosition())
-            : Positions.MAX);
+            : Positions.MAX,
+        proto.hasListedPosition() ? proto.getListedPosition() : Positions.MAX);
   }
 
   static KeyReportProto encodeReport(KeyReport report) {

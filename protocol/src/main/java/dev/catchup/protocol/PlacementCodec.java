@@ -37,10 +37,12 @@ public final class PlacementCodec {
   }
 
   public static KeyHolderProto encodeHolder(KeyId key, KeyHolder holder) {
+    return encodeVersions(holder).setKeyHigh(key.high()).setKeyLow(key.low()).build();
+  }
+
+  private static KeyHolderProto.Builder encodeVersions(KeyHolder holder) {
     KeyHolderProto.Builder proto =
         KeyHolderProto.newBuilder()
-            .setKeyHigh(key.high())
-            .setKeyLow(key.low())
             .setShard(holder.shard())
             .setPosition(holder.position())
             .setFingerprint(holder.fingerprint())
@@ -48,7 +50,11 @@ public final class PlacementCodec {
     Optional.ofNullable(holder.matchTime())
         .map(PlacementCodec::encodeTime)
         .ifPresent(proto::setMatchTime);
-    return proto.build();
+    KeyHolder.Backlog backlog = holder.backlog();
+    if (backlog != null) {
+      proto.setApplied(encodeVersions(backlog.applied())).setNextPosition(backlog.nextPosition());
+    }
+    return proto;
   }
 
   public static KeyHolder decodeHolder(KeyHolderProto proto) {
@@ -57,7 +63,10 @@ public final class PlacementCodec {
         proto.getPosition(),
         proto.getFingerprint(),
         decodeTime(proto.getTime()),
-        proto.hasMatchTime() ? decodeTime(proto.getMatchTime()) : null);
+        proto.hasMatchTime() ? decodeTime(proto.getMatchTime()) : null,
+        proto.hasApplied()
+            ? new KeyHolder.Backlog(decodeHolder(proto.getApplied()), proto.getNextPosition())
+            : null);
   }
 
   private static CommitTimeProto encodeTime(CommitTime time) {

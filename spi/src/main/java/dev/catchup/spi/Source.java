@@ -66,6 +66,15 @@ public interface Source extends Checkable {
   }
 
   /**
+   * Reads the keys of a few records of such a source, by position, if a truncation in another shard
+   * can share their positions; see {@link SourceSink#markForeignDeletion}.
+   */
+  default Map<Long, byte[]> readRecordKeys(int shard, SortedSet<Long> positions)
+      throws IOException {
+    return Map.of();
+  }
+
+  /**
    * Returns the shard that has the truncation at the head of {@code shard}, if that head is a
    * position that no applier can claim yet; see {@link SourceSink#markForeignDeletion}.
    *

@@ -269,6 +269,10 @@ public final class AuditedShard {
     session.setMaxVerifiedPosition(position);
   }
 
+  synchronized void setListedPosition(long position) {
+    session.setListedPosition(position);
+  }
+
   /** Sets what the next results state about the keys of findings that other shards have now. */
   synchronized void setMovedKeys(List<MovedKeys> newMovedKeys) {
     movedKeys = newMovedKeys;

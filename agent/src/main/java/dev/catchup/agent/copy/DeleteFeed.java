@@ -33,6 +33,8 @@ final class DeleteFeed {
   /** The start of each shard's next range. */
   private final Map<Integer, DeleteRangeProto> cursorsByShard = new HashMap<>();
 
+  private final Map<Integer, Long> lastWatermarksByShard = new HashMap<>();
+
   DeleteFeed(
       Map<Integer, AuditedShard> shards,
       SourceAgentClient client,
@@ -55,6 +57,7 @@ final class DeleteFeed {
    * @param limitedShards those that already have a known unapplied entry above the watermark
    */
   void readDeletes(Set<KeyId> deletedKeys, Set<Integer> limitedShards) {
+    shards.keySet().forEach(this::rewindCursor);
     Set<Integer> remainingShards = shards.keySet();
     Set<Integer> failedShards = new HashSet<>();
     while (!remainingShards.isEmpty()) {
@@ -75,6 +78,24 @@ final class DeleteFeed {
           }
         });
     readRanges(call, deletedKeys);
+    cursorsByShard.forEach(
+        (shard, cursor) ->
+            requireNonNull(shards.get(shard)).setListedPosition(cursor.getAfterPosition()));
+  }
+
+  /** The deletes above a watermark that has gone back may be pending again. */
+  private void rewindCursor(int shard) {
+    long watermark = records.findStoredWatermark(shard).orElse(Positions.NONE);
+    Long lastWatermark =
+        watermark == Positions.NONE ? null : lastWatermarksByShard.put(shard, watermark);
+    DeleteRangeProto cursor = cursorsByShard.get(shard);
+    if (lastWatermark != null
+        && watermark < lastWatermark
+        && cursor != null
+        && cursor.getAfterPosition() > watermark
+        && cursor.getAfterPosition() != Positions.MAX) {
+      cursorsByShard.put(shard, cursor.toBuilder().setAfterPosition(watermark).build());
+    }
   }
 
   /** Returns the shards whose range did not fit into the response. */
@@ -148,7 +169,8 @@ final class DeleteFeed {
                   call.getHolders(key).stream()
                       .anyMatch(
                           holder ->
-                              holder.isOrderedDelete() && isPlacedElsewhere(key, holder.shard())))
+                              (holder.isOrderedDelete() || holder.backlog() != null)
+                                  && isPlacedElsewhere(key, holder.shard())))
           .forEach(deletedKeys::add);
     }
     return failedShards;

@@ -20,6 +20,7 @@ import dev.catchup.protocol.v1.KeyLookupResponse;
 import dev.catchup.protocol.v1.ShardExtentProto;
 import dev.catchup.protocol.v1.ShardLookupProto;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -130,7 +131,13 @@ final class LocateCall {
   }
 
   private ShardLookupProto.Builder getLookup(int shard) {
-    return lookups.computeIfAbsent(shard, _ -> ShardLookupProto.newBuilder().setShard(shard));
+    return lookups.computeIfAbsent(shard, this::createLookup);
+  }
+
+  private ShardLookupProto.Builder createLookup(int shard) {
+    ShardLookupProto.Builder lookup = ShardLookupProto.newBuilder().setShard(shard);
+    long watermark = requireNonNull(shards.get(shard)).getStoredWatermark();
+    return watermark == Positions.NONE ? lookup : lookup.setWatermark(watermark);
   }
 
   private void sendRequest(SourceAgentClient client, AgentConfig agent, KeyLookupRequest part) {

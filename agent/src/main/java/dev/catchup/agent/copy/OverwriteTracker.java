@@ -3,10 +3,12 @@ package dev.catchup.agent.copy;
 import static dev.catchup.core.digest.Fingerprints.ABSENT;
 
 import dev.catchup.core.placement.KeyHolder;
+import dev.catchup.core.placement.Placement;
 import dev.catchup.protocol.v1.ShardExtentProto;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -40,7 +42,8 @@ final class OverwriteTracker {
     }
     boolean isRevoked =
         isSuccessorLost(key, allHolders, extents, hasFinding)
-            || (!hasFinding && isRewound(allHolders, shards));
+            || (!hasFinding
+                && (isRewound(allHolders, shards) || isSuccessorUnapplied(key, allHolders)));
     List<KeyHolder> holders = new ArrayList<>(allHolders);
     for (int shard : shards) {
       KeyHolder holder =
@@ -48,7 +51,7 @@ final class OverwriteTracker {
       if (!isRevoked && holder != null && versions.containsVersion(key, holder)) {
         holders.remove(holder);
         showVersion(key, holder);
-      } else if (!isRevoked && holder != null && isPending(holder)) {
+      } else if (!isRevoked && holder != null && hasNoNewAppliedEntry(key, holder)) {
         holders.remove(holder);
       } else if (isRevoked || extents.containsKey(shard)) {
         versions.removeVersion(key, shard);
@@ -64,6 +67,32 @@ final class OverwriteTracker {
     records.showRecord(holder.shard(), key, holder.fingerprint());
   }
 
+  /** Of several entries with the record's content, only the last overwrites all other versions. */
+  void recordSuccessor(KeyId key, List<KeyHolder> holders, Placement placement) {
+    if (!placement.overwritten().isEmpty()) {
+      holders.stream()
+          .filter(holder -> placement.shards().contains(holder.shard()))
+          .max(Comparator.comparingLong(holder -> holder.time().maxMillis()))
+          .map(holder -> new OverwrittenVersions.Successor(holder.shard(), holder.position()))
+          .ifPresent(successor -> versions.setSuccessor(key, successor));
+    }
+  }
+
+  /**
+   * Returns whether neither the watermark nor the record has reached the entry that overwrote the
+   * versions of {@code key}, as after a restore.
+   */
+  boolean isSuccessorUnapplied(KeyId key, List<KeyHolder> holders) {
+    OverwrittenVersions.Successor successor = versions.findSuccessor(key).orElse(null);
+    return successor != null
+        && holders.stream()
+            .filter(holder -> holder.shard() == successor.shard())
+            .map(KeyHolder::getAppliedVersion)
+            .anyMatch(applied -> applied.position() < successor.position() || isPending(applied))
+        && successor.position()
+            > records.findStoredWatermark(successor.shard()).orElse(Positions.MAX);
+  }
+
   /** Returns whether both the record and the watermarks are back before the overwrite. */
   private boolean isRewound(List<KeyHolder> holders, List<Integer> overwrittenShards) {
     List<KeyHolder> others =
@@ -71,6 +100,11 @@ final class OverwriteTracker {
     return !others.isEmpty()
         && others.stream().allMatch(this::isPending)
         && holders.stream().anyMatch(KeyHolder::hasMatch);
+  }
+
+  private boolean hasNoNewAppliedEntry(KeyId key, KeyHolder holder) {
+    KeyHolder applied = holder.getAppliedVersion();
+    return isPending(applied) || versions.coversVersion(key, applied);
   }
 
   private boolean isPending(KeyHolder holder) {

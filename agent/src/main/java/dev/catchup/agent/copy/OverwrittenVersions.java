@@ -91,7 +91,12 @@ final class OverwrittenVersions {
 
   Optional<Successor> findUnverifiedSuccessor(KeyId key) {
     long slot = successors.findSlot(key.high(), key.low());
-    return slot == NO_SLOT || successors.getColumn(slot, IS_UNVERIFIED) == 0
+    return findSuccessor(key).filter(_ -> successors.getColumn(slot, IS_UNVERIFIED) != 0);
+  }
+
+  Optional<Successor> findSuccessor(KeyId key) {
+    long slot = successors.findSlot(key.high(), key.low());
+    return slot == NO_SLOT
         ? Optional.empty()
         : Optional.of(
             new Successor(
@@ -140,6 +145,15 @@ final class OverwrittenVersions {
     return versions != null
         && slot != NO_SLOT
         && versions.getColumn(slot, POSITION) == holder.position();
+  }
+
+  /** Returns whether the version of {@code holder}, or a later one of its shard, is overwritten. */
+  boolean coversVersion(KeyId key, KeyHolder holder) {
+    KeyTable versions = versionsByShard.get(holder.shard());
+    long slot = versions == null ? NO_SLOT : versions.findSlot(key.high(), key.low());
+    return versions != null
+        && slot != NO_SLOT
+        && versions.getColumn(slot, POSITION) >= holder.position();
   }
 
   /** Passes the key and the fingerprint of each version of {@code shard} to {@code consumer}. */

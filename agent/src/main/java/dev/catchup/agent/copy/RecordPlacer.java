@@ -16,7 +16,6 @@ import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.KeyLookupRequest;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.KeyId;
-import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -80,7 +79,7 @@ final class RecordPlacer {
             .build();
     records = new PlacedRecords(shards, hasTtl, overwritten);
     overwriteTracker = new OverwriteTracker(overwritten, records);
-    unclaimedEntries = new UnclaimedEntries(records);
+    unclaimedEntries = new UnclaimedEntries(records, overwritten);
     batchKeyCount = Math.clamp(MAX_LOOKUP_COUNT / shards.size(), 1, MAX_KEY_COUNT);
     shards.values().forEach(shard -> shard.setUnmovedKeys(Set.of()));
     deleteFeed = new DeleteFeed(shards, client, header, records, overwritten, batchKeyCount);
@@ -218,6 +217,8 @@ final class RecordPlacer {
     }
     for (KeyId key : keys) {
       if (records.isProvisional(key)
+          || unclaimedEntries.containsKey(key)
+          || overwriteTracker.isSuccessorUnapplied(key, call.getHolders(key))
           || call.getHolders(key).stream().noneMatch(KeyHolder::hasMatch)) {
         doubtfulKeys.add(key);
         continue;
@@ -314,7 +315,10 @@ final class RecordPlacer {
             : List.of();
     List<KeyHolder> holders =
         overwriteTracker.selectHolders(
-            key, allHolders, call.getExtents(), !findingShards.isEmpty());
+            key,
+            Placement.selectAppliedVersions(allHolders),
+            call.getExtents(),
+            !findingShards.isEmpty());
     boolean isStored = records.getFingerprint(key) != Fingerprints.ABSENT;
     List<KeyHolder> matched = isStored ? Placement.matchUndecodableVersions(holders) : holders;
     Placement placement =
@@ -327,13 +331,10 @@ final class RecordPlacer {
       records.moveRecord(key, knownShards, false);
     }
     placement.overwritten().forEach(holder -> overwriteTracker.showVersion(key, holder));
-    for (KeyHolder holder : holders) {
-      if (!placement.overwritten().isEmpty() && placement.shards().contains(holder.shard())) {
-        overwritten.setSuccessor(
-            key, new OverwrittenVersions.Successor(holder.shard(), holder.position()));
-      }
-    }
-    if (placement.undecided().stream().anyMatch(KeyHolder::hasMatch)) {
+    overwriteTracker.recordSuccessor(key, holders, placement);
+    // A finding defers the end of an overwrite until a round has closed it.
+    if (placement.undecided().stream().anyMatch(KeyHolder::hasMatch)
+        || (!findingShards.isEmpty() && overwriteTracker.isSuccessorUnapplied(key, allHolders))) {
       doubtfulKeys.add(key);
     }
     trackUnclaimedEntries(key, holders, allHolders);
@@ -363,13 +364,7 @@ final class RecordPlacer {
                         && !isClaimed(holder)
                         && !presentShards.contains(holder.shard()))
             .toList();
-    Stream<KeyHolder> returns =
-        allHolders.stream()
-            .filter(
-                holder ->
-                    overwritten.containsKey(key, holder.shard())
-                        && !overwritten.containsVersion(key, holder));
-    unclaimedEntries.setEntries(key, Stream.concat(deletes.stream(), returns).toList());
+    unclaimedEntries.setEntries(key, allHolders);
     for (KeyHolder delete : deletes) {
       if (records.findStoredWatermark(delete.shard()).isEmpty()
           && holders.stream()
@@ -439,7 +434,7 @@ final class RecordPlacer {
   }
 
   private boolean isClaimed(KeyHolder holder) {
-    return holder.position() <= records.findStoredWatermark(holder.shard()).orElse(Positions.NONE);
+    return unclaimedEntries.isClaimed(holder);
   }
 
   /** Returns the stored watermark, or else the inferred one. */

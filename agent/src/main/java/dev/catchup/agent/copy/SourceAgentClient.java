@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 
 /** Calls source agents, over one channel each. Thread-safe. */
-final class SourceAgentClient {
+class SourceAgentClient {
   private record Probe(long sentNanos, Future<AuditResponse> response) {}
 
   private static final int PROBE_ROUND_COUNT = 3;

@@ -1,5 +1,6 @@
 package dev.catchup.agent.copy;
 
+import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.placement.KeyHolder;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -14,15 +15,50 @@ import java.util.Set;
  * the copy's record.
  */
 final class UnclaimedEntries {
-  private final PlacedRecords records;
-  private final Map<KeyId, List<KeyHolder>> entriesByKey = new HashMap<>();
+  private record Entry(int shard, long position) {}
 
-  UnclaimedEntries(PlacedRecords records) {
+  private final PlacedRecords records;
+  private final OverwrittenVersions overwritten;
+  private final Map<KeyId, List<Entry>> entriesByKey = new HashMap<>();
+
+  UnclaimedEntries(PlacedRecords records, OverwrittenVersions overwritten) {
+    this.overwritten = overwritten;
     this.records = records;
   }
 
-  void setEntries(KeyId key, List<KeyHolder> entries) {
+  /** Keeps the first such entry of each of {@code holders}, once {@code key} is placed. */
+  void setEntries(KeyId key, List<KeyHolder> holders) {
+    List<Entry> entries =
+        holders.stream()
+            .filter(holder -> !isClaimed(holder) && mayLookApplied(key, holder))
+            .map(holder -> new Entry(holder.shard(), findFirstUnappliedPosition(holder)))
+            .toList();
     entriesByKey.compute(key, (_, _) -> entries.isEmpty() ? null : entries);
+  }
+
+  boolean containsKey(KeyId key) {
+    return entriesByKey.containsKey(key);
+  }
+
+  boolean isClaimed(KeyHolder holder) {
+    return holder.position() <= records.findStoredWatermark(holder.shard()).orElse(Positions.NONE);
+  }
+
+  private boolean mayLookApplied(KeyId key, KeyHolder holder) {
+    if (overwritten.containsKey(key, holder.shard())) {
+      return !overwritten.containsVersion(key, holder);
+    }
+    return (holder.isOrderedDelete() || holder.backlog() != null)
+        && records.getFingerprint(key) != Fingerprints.ABSENT
+        && !records.listShards(key).contains(holder.shard());
+  }
+
+  private long findFirstUnappliedPosition(KeyHolder holder) {
+    KeyHolder applied = holder.getAppliedVersion();
+    KeyHolder.Backlog backlog = holder.backlog();
+    return backlog != null && (isClaimed(applied) || applied.hasMatch())
+        ? backlog.nextPosition()
+        : applied.position();
   }
 
   /** Adds to {@code keys} those with an entry that a watermark now covers. */

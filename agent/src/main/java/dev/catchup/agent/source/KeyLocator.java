@@ -20,7 +20,7 @@ import dev.catchup.protocol.v1.ShardExtentProto;
 import dev.catchup.protocol.v1.ShardLookupProto;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.Secrets;
-import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,9 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one request of a copy agent for the shards that hold some keys. */
@@ -104,8 +102,8 @@ final class KeyLocator {
                   number,
                   shard.getState(),
                   view.policy().projection(),
-                  record.key(),
-                  record.fingerprint(),
+                  record,
+                  lookup.hasWatermark() ? lookup.getWatermark() : Positions.MAX,
                   clock)
               .ifPresent(holder -> holders.put(record, holder));
           if (shard.getState().isKeyPinned(record.key())) {
@@ -125,9 +123,10 @@ final class KeyLocator {
     pinnedDeletes.stream()
         .filter(record -> record.fingerprint() != Fingerprints.ABSENT)
         .forEach(holders::remove);
+    removeClaimedTruncation(view, shard, lookup, holders);
     if (request.getNeedsExactTimes() && !holders.isEmpty()) {
       try {
-        addExactTimes(view.source(), number, holders, pinnedDeletes);
+        new ExactTimes(view.source(), number, shard).addTimes(holders, pinnedDeletes);
       } catch (IOException e) {
         return Optional.of(
             new Problem(
@@ -215,29 +214,25 @@ final class KeyLocator {
     }
   }
 
-  private static void addExactTimes(
-      Source source,
-      int shard,
-      Map<StoredRecord, KeyHolder> holders,
-      Set<StoredRecord> pinnedDeletes)
-      throws IOException {
-    Map<Long, Long> timesByPosition =
-        source.readCommitTimes(
-            shard,
-            holders.values().stream()
-                .map(KeyHolder::position)
-                .collect(Collectors.toCollection(TreeSet::new)));
-    // Once the log has lost such a delete, it has the other shard's version live again.
-    holders
-        .entrySet()
-        .removeIf(
-            entry ->
-                pinnedDeletes.contains(entry.getKey())
-                    && !timesByPosition.containsKey(entry.getValue().position()));
-    holders.replaceAll(
-        (record, holder) -> {
-          Long millis = timesByPosition.get(holder.position());
-          return millis == null ? holder : holder.withExactTime(millis, record.fingerprint());
-        });
+  /** The copy agent sees no watermark that covers such a delete, and would take it for lag. */
+  private void removeClaimedTruncation(
+      AuditedView audited,
+      FollowedShard shard,
+      ShardLookupProto lookup,
+      Map<StoredRecord, KeyHolder> holders) {
+    ResumePoint head =
+        lookup.hasWatermark() && !holders.isEmpty()
+            ? new TruncationClaims(audited, request.getView())
+                .findClaimedHead(lookup.getShard(), shard, lookup.getWatermark())
+            : null;
+    if (head != null) {
+      holders
+          .values()
+          .removeIf(
+              holder ->
+                  holder.position() == head.position()
+                      && holder.isOrderedDelete()
+                      && !holder.hasMatch());
+    }
   }
 }

@@ -20,18 +20,11 @@ record TruncationClaims(AuditedView view, String viewName) {
    * that takes the position during the round is claimed for that round only, which confirms no gap.
    */
   Snapshot raiseWatermark(int number, FollowedShard shard, Snapshot snapshot) {
-    ResumePoint head = shard.hasForeignDeletion() ? findNextHead(shard, snapshot) : null;
-    if (head == null
-        || view
-            .source()
-            .findTruncationOrigin(
-                number,
-                other ->
-                    other == number
-                        ? Optional.of(head)
-                        : findShard(other).flatMap(FollowedShard::findResumePoint))
-            .stream()
-            .noneMatch(origin -> findShard(origin).filter(this::isTruncationClaimed).isPresent())) {
+    ResumePoint head =
+        shard.hasForeignDeletion() && hasStoredWatermark(shard, snapshot)
+            ? findClaimedHead(number, shard, snapshot.watermark())
+            : null;
+    if (head == null) {
       return snapshot;
     }
     return new Snapshot(
@@ -45,17 +38,39 @@ record TruncationClaims(AuditedView view, String viewName) {
         snapshot.isRepeated());
   }
 
-  /** Returns the head if it is the only position with entries above a stored watermark. */
-  private @Nullable ResumePoint findNextHead(FollowedShard shard, Snapshot snapshot) {
+  /** Returns the head if it is such a position, and a copy at {@code watermark} claims it. */
+  @Nullable ResumePoint findClaimedHead(int number, FollowedShard shard, long watermark) {
+    ResumePoint head = shard.hasForeignDeletion() ? findNextHead(shard, watermark) : null;
+    boolean isClaimed =
+        head != null
+            && view
+                .source()
+                .findTruncationOrigin(
+                    number,
+                    other ->
+                        other == number
+                            ? Optional.of(head)
+                            : findShard(other).flatMap(FollowedShard::findResumePoint))
+                .stream()
+                .anyMatch(
+                    origin -> findShard(origin).filter(this::isTruncationClaimed).isPresent());
+    return isClaimed ? head : null;
+  }
+
+  private boolean hasStoredWatermark(FollowedShard shard, Snapshot snapshot) {
     synchronized (shard) {
       SessionStart start = snapshot.start();
-      boolean isStored =
-          start == null
-              ? shard.getSessions().findStoredWatermark(viewName) != Positions.NONE
-              : !start.isWatermarkInferred();
+      return start == null
+          ? shard.getSessions().findStoredWatermark(viewName) != Positions.NONE
+          : !start.isWatermarkInferred();
+    }
+  }
+
+  /** Returns the head if it is the only position with entries above {@code watermark}. */
+  private static @Nullable ResumePoint findNextHead(FollowedShard shard, long watermark) {
+    synchronized (shard) {
       ResumePoint head = shard.findResumePoint().orElse(null);
-      long watermark = snapshot.watermark();
-      if (!isStored || head == null || watermark >= head.position()) {
+      if (head == null || watermark >= head.position()) {
         return null;
       }
       SourceShard state = shard.getState();

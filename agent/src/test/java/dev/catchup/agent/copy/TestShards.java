@@ -13,18 +13,22 @@ final class TestShards {
   private TestShards() {}
 
   static AuditedShard createShard(int number) {
+    return createShard(number, Environment.SYSTEM);
+  }
+
+  static AuditedShard createShard(int number, Environment environment) {
     TableKeeper keeper =
         new TableKeeper(
             new TableKeeper.Binding(1, 1, 1, 1),
             GapLimits.createForMemory(1 << 20),
-            Environment.SYSTEM::generateId);
+            environment::generateId);
     return new AuditedShard(
         number,
-        new ShardOutcome("view", number, keeper, () -> {}, Environment.SYSTEM),
+        new ShardOutcome("view", number, keeper, () -> {}, environment),
         false,
         new GapPolicy(false, false, Duration.ofSeconds(45), Duration.ofSeconds(1)),
         new AtomicBoolean(),
-        Environment.SYSTEM);
+        environment);
   }
 
   static AuditedShard.Round openRound(AuditedShard shard) {

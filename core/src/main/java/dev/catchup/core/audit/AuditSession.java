@@ -342,7 +342,7 @@ public final class AuditSession {
 
   private void acceptRequest(TableRequest request, CopyModel current, boolean isThisHistory) {
     Set<KeyId> removedKeys = isThisHistory ? Set.copyOf(request.removedKeys()) : Set.of();
-    current.setMaxVerifiedPosition(request.maxVerifiedPosition());
+    current.setPositionLimits(request);
     request.sampledRecords().forEach(record -> current.setHeldRecord(record, true));
     for (StoredRecord record : request.records()) {
       yieldLock();

@@ -5,6 +5,7 @@ import static dev.catchup.core.digest.Fingerprints.ABSENT;
 import dev.catchup.core.digest.BucketDigests;
 import dev.catchup.core.digest.RecordVisitor;
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.round.TableRequest;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
@@ -45,6 +46,7 @@ final class CopyModel {
   /** The next entry is not applied, although no record shows that. */
   private long maxVerifiedPosition = Positions.MAX;
 
+  private long listedPosition = Positions.MAX;
   private long nextEntry;
 
   /** The watermark and the end of the history at the last {@link #invalidateStableKeys}. */
@@ -89,8 +91,14 @@ final class CopyModel {
     return maxVerifiedPosition;
   }
 
-  void setMaxVerifiedPosition(long position) {
-    maxVerifiedPosition = position;
+  /** See {@link TableRequest#listedPosition}. */
+  long getListedPosition() {
+    return listedPosition;
+  }
+
+  void setPositionLimits(TableRequest request) {
+    maxVerifiedPosition = request.maxVerifiedPosition();
+    listedPosition = request.listedPosition();
   }
 
   long getCursor() {

@@ -51,17 +51,18 @@ record KeyInspector(
     }
     // An entry that changes nothing in this shard may concern a record that another one audits.
     long limit = provenModel.getMaxVerifiedPosition();
-    if (position > limit
+    if (position > Math.min(limit, provenModel.getListedPosition())
         && position == latest.position()
         && source.hasPreviousVersion(latest)
-        && source.getReplacedVersion(latest.entryIndex(), projection).fingerprint()
-            == latest.fingerprint()
+        && (latest.fingerprint() == Fingerprints.ABSENT
+            || source.getReplacedVersion(latest.entryIndex(), projection).fingerprint()
+                == latest.fingerprint())
         && state.heldFingerprint == latest.fingerprint()) {
       return position == limit + 1
           ? new KeyInspection(RecordState.BEHIND, measureLagMillis(limit, nowNanos), null, null)
           : createUnknown(
               Reason.UNVERIFIED,
-              "the copy is behind, and may hold the key's version of another shard");
+              "the copy may be behind, and hold the key's version of another shard");
     }
     // The position may come from another source agent, which has read further than this one.
     long validUntil = Math.min(state.validUntil, Math.max(head, latest.position()));

@@ -13,6 +13,7 @@ import dev.catchup.core.gap.GapPolicy;
 import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.gap.StoreRead;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.Progress;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.SessionStart;
 import dev.catchup.core.round.CopyMessage.Snapshot;
@@ -51,6 +52,7 @@ public final class CopySession {
       long verifiedPosition,
       long maxVerifiedPosition,
       boolean hasUnreadReplica,
+      long listedPosition,
       Digest root) {}
 
   private static final int MAX_REPEATED_WRITE_COUNT = 4096;
@@ -59,6 +61,7 @@ public final class CopySession {
   private final long instanceId;
   private long sequence;
   private long maxVerifiedPosition = Positions.MAX;
+  private long listedPosition = Positions.MAX;
   private @Nullable Round round;
   private @Nullable Summary summary;
   private boolean isEvaluated;
@@ -204,7 +207,8 @@ public final class CopySession {
     TableRequest request =
         table
             .createRequest(keys -> List.copyOf(index.findSnapshotRecords(keys).values()))
-            .withMaxVerifiedPosition(maxVerifiedPosition);
+            .withMaxVerifiedPosition(maxVerifiedPosition)
+            .withListedPosition(listedPosition);
     Summary previous = summary;
     summary =
         new Summary(
@@ -212,6 +216,7 @@ public final class CopySession {
             request.verifiedPosition(),
             maxVerifiedPosition,
             decidedKeys != null,
+            listedPosition,
             index.getDigests().computeRoot());
     boolean isRepeated =
         !isStarting && summary.equals(previous) && changes.isEmpty() && table.isEmpty();
@@ -229,6 +234,11 @@ public final class CopySession {
   /** See {@link TableRequest#maxVerifiedPosition}. */
   public void setMaxVerifiedPosition(long position) {
     maxVerifiedPosition = position;
+  }
+
+  /** See {@link TableRequest#listedPosition}. No result verifies more than {@code position}. */
+  public void setListedPosition(long position) {
+    listedPosition = position;
   }
 
   /** Ends the round of a repeated snapshot; returns false if it was opened for another table. */
@@ -284,7 +294,19 @@ public final class CopySession {
     historyFloor = evaluation.historyFloor();
     unevaluatedWrites = List.of();
     hasMissedWrites = false;
-    return Optional.of(result);
+    return Optional.of(limitToListedPosition(result));
+  }
+
+  /** Keeps the lag, since the delay is the auditor's own. */
+  private AuditResult limitToListedPosition(AuditResult result) {
+    Progress progress = result.progress();
+    return summary == null || progress.verifiedPosition() <= summary.listedPosition()
+        ? result
+        : new AuditResult(
+            result.round(),
+            progress.withVerifiedPosition(summary.listedPosition(), progress.lag()),
+            result.gaps(),
+            result.problem());
   }
 
   /** Writes what the store's reader has delivered: the rows and the stored watermark. */

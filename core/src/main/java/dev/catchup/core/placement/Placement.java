@@ -61,6 +61,20 @@ public record Placement(
   }
 
   /**
+   * Returns each holder as of the version that the copy has reached, since an unapplied entry says
+   * nothing about its record. A holder stays whole if the record follows all of its entries.
+   */
+  public static List<KeyHolder> selectAppliedVersions(List<KeyHolder> holders) {
+    return holders.stream()
+        .map(
+            holder ->
+                holders.stream().anyMatch(other -> isOverwrittenBy(holder, other))
+                    ? holder
+                    : holder.getAppliedVersion())
+        .toList();
+  }
+
+  /**
    * Returns the holders of a stored record. If no version explains its content, an undecodable one
    * may have written it, and so counts as a match.
    */

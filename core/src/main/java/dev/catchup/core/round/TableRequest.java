@@ -16,6 +16,7 @@ import java.util.List;
  * @param keyLimit how many keys the table can hold
  * @param maxVerifiedPosition the next entry is not applied, although no record of the shard shows
  *     that
+ * @param listedPosition a later entry may concern a record that another shard is shown
  */
 public record TableRequest(
     List<StoredRecord> records,
@@ -24,7 +25,8 @@ public record TableRequest(
     List<KeyId> unnamedKeys,
     long verifiedPosition,
     long keyLimit,
-    long maxVerifiedPosition) {
+    long maxVerifiedPosition,
+    long listedPosition) {
   /** Bounds {@code records}, and the other states of a reply. The rest follows in later rounds. */
   public static final int MAX_KEY_COUNT = 1 << 18;
 
@@ -42,12 +44,34 @@ public record TableRequest(
         unnamedKeys,
         verifiedPosition,
         keyLimit,
+        Positions.MAX,
         Positions.MAX);
   }
 
   public TableRequest withMaxVerifiedPosition(long position) {
     return new TableRequest(
-        records, removedKeys, sampledRecords, unnamedKeys, verifiedPosition, keyLimit, position);
+        records,
+        removedKeys,
+        sampledRecords,
+        unnamedKeys,
+        verifiedPosition,
+        keyLimit,
+        position,
+        listedPosition);
+  }
+
+  public TableRequest withListedPosition(long position) {
+    return position == listedPosition
+        ? this
+        : new TableRequest(
+            records,
+            removedKeys,
+            sampledRecords,
+            unnamedKeys,
+            verifiedPosition,
+            keyLimit,
+            maxVerifiedPosition,
+            position);
   }
 
   /** Returns the request of a new table. */

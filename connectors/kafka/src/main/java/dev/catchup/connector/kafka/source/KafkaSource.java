@@ -116,6 +116,23 @@ public record KafkaSource(
   }
 
   @Override
+  public Map<Long, byte[]> readRecordKeys(int shard, SortedSet<Long> positions) throws IOException {
+    if (!format.hasTruncations() || positions.isEmpty()) {
+      return Map.of();
+    }
+    Map<Long, byte[]> keysByPosition = new HashMap<>();
+    try (RecordFetcher fetcher = new RecordFetcher(settings, OPERATOR_CLIENT_ID)) {
+      for (long position : positions) {
+        ConsumerRecord<byte[], byte[]> record = fetcher.findRecord(shard, position);
+        if (record != null && record.key() != null) {
+          keysByPosition.put(position, format.decodeRecord(record.key(), record.value()).key);
+        }
+      }
+    }
+    return keysByPosition;
+  }
+
+  @Override
   public Optional<byte[]> readDocument(int shard, byte[] key, long position) throws IOException {
     try (RecordFetcher fetcher = new RecordFetcher(settings, OPERATOR_CLIENT_ID)) {
       ConsumerRecord<byte[], byte[]> record = fetcher.findRecord(shard, position);
