@@ -40,6 +40,7 @@ public final class InMemorySource implements Source {
   public volatile boolean failsNormalization;
   public volatile int caseSensitiveShard = -1;
   volatile boolean canSuspendShards;
+  volatile boolean hasSharedKeys;
   volatile BooleanSupplier reportsHead = () -> true;
 
   /** Returns the position of the new entry; a null {@code document} is a delete. */
@@ -119,6 +120,11 @@ public final class InMemorySource implements Source {
     return Maps.toMap(
         shards,
         shard -> shard == caseSensitiveShard ? typedKey.getBytes(UTF_8) : normalizeKey(typedKey));
+  }
+
+  @Override
+  public boolean overwritesKeysAcrossShards() {
+    return hasSharedKeys;
   }
 
   @Override

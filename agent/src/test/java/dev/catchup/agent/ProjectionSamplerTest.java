@@ -16,6 +16,7 @@ import dev.catchup.projection.FieldDeclaration;
 import dev.catchup.projection.Projection;
 import dev.catchup.projection.Ttl;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.ShardStorage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -70,6 +71,20 @@ class ProjectionSamplerTest {
 
     assertThat(result.recordCount()).isEqualTo(1);
     assertThat(result.recordCountsByDifference()).isEmpty();
+  }
+
+  @Test
+  void omitsOnlyRecordsWithLaterEntryInOtherShard() throws IOException {
+    source.hasSharedKeys = true;
+    applyWrite("moved", DOCUMENT, OTHER_OWNER);
+    applyWrite("stale", DOCUMENT, OTHER_OWNER);
+    source.appendEntry(1, "stale", OTHER_OWNER, 0);
+    source.appendEntry(1, "moved", OTHER_OWNER, Long.MAX_VALUE);
+
+    SampleResult result = sampleCopy();
+
+    assertThat(result.recordCount()).isEqualTo(1);
+    assertThat(result.recordCountsByDifference()).isEqualTo(Map.of("field 'owner' differs", 1));
   }
 
   @Test
@@ -178,7 +193,9 @@ class ProjectionSamplerTest {
   }
 
   private SampleResult sampleCopy(Projection projection) throws IOException {
-    ShardSet shards = ShardSet.ofCount(1);
+    int shardCount = source.hasSharedKeys ? 2 : 1;
+    ShardStorage storage = source.hasSharedKeys ? ShardStorage.UNLABELED : ShardStorage.SEPARATE;
+    ShardSet shards = ShardSet.ofCount(shardCount);
     Duration minute = Duration.ofMinutes(1);
     ViewConfig view =
         new ViewConfig(
@@ -189,11 +206,11 @@ class ProjectionSamplerTest {
             Duration.ofMillis(1),
             minute,
             minute);
-    SourceConfig sourceConfig = new SourceConfig("memory", 1, 1, source, "memory");
+    SourceConfig sourceConfig = new SourceConfig("memory", shardCount, 1, source, "memory");
     return ProjectionSampler.sampleCopy(
         new ClusterConfig(
             "test", 1, AuditConfig.DEFAULT, List.of(), sourceConfig, List.of(view), List.of()),
-        new CopyConfig("view", shards, "memory", null, copy, "memory"),
+        new CopyConfig("view", shards, "memory", null, copy, "memory", "memory", null, storage),
         0,
         readTimeout);
   }

@@ -4,6 +4,7 @@ import dev.catchup.agent.sample.CopySample.Row;
 import dev.catchup.agent.sample.SourceSample.Version;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
+import dev.catchup.config.ShardSet;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.core.audit.ExpiryRule;
 import dev.catchup.core.digest.Fingerprints;
@@ -13,10 +14,13 @@ import dev.catchup.projection.Ttl;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.ShardStorage;
+import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,14 +53,14 @@ public final class ProjectionSampler {
     expiry = new ExpiryRule(ttl == null ? null : ttl.clockTolerance());
     this.source = source;
     isAtHead = source.readEntries();
-    versions = source.copyVersions();
+    versions = new HashMap<>(source.copyVersions());
     if (versions.isEmpty()) {
       throw new IOException(
           !isAtHead
               ? TIMEOUT_MESSAGE
               : "the source has no record in this shard; try another --shard");
     }
-    stored = new CopySample(versions.keySet());
+    stored = new CopySample(Set.copyOf(versions.keySet()));
   }
 
   /**
@@ -81,6 +85,11 @@ public final class ProjectionSampler {
       try (CopyReader reader = openCopy(copy, shard, projection, cluster.hashSeed())) {
         sampler.source.findSchema().ifPresent(reader::setSourceSchema);
         sampler.readCopy(reader, view.maxLag());
+        if (copy.shardStorage() == ShardStorage.UNLABELED
+            && cluster.source().source().overwritesKeysAcrossShards()) {
+          Set<Integer> otherShards = copy.shards().subtract(ShardSet.of(shard));
+          sampler.omitMovedKeys(cluster.source().source(), otherShards, readTimeout);
+        }
         return sampler.compareRecords(
             new FieldSample(projection, cluster.hashSeed(), reader, shard));
       }
@@ -122,6 +131,33 @@ public final class ProjectionSampler {
     }
     // A version that is still the latest after the copy was read cannot have been replaced in it.
     isAtHead = isAtHead && source.readEntries();
+  }
+
+  /** Leaves out the differing records that have a later entry in one of {@code otherShards}. */
+  private void omitMovedKeys(Source store, Set<Integer> otherShards, Duration readTimeout)
+      throws IOException {
+    List<Version> differing =
+        versions.keySet().stream()
+            .filter(key -> !isEqual(key) && (isClaimed(key) || isComparableWithoutClaim(key)))
+            .map(this::getVersion)
+            .toList();
+    if (differing.isEmpty() || otherShards.isEmpty()) {
+      return;
+    }
+    MovedKeySearch search = new MovedKeySearch(differing, otherShards);
+    try (SourceReader reader =
+        store.openReader("sample-" + UUID.randomUUID(), otherShards, Map.of())) {
+      if (!search.readEntries(reader, readTimeout)) {
+        notes.add(
+            "The other shards were not read to their end, so a record that differs may have moved there.");
+      }
+    }
+    long movedCount = differing.stream().filter(search::isOverwritten).count();
+    if (versions.values().removeIf(search::isOverwritten)) {
+      notes.add(
+          "Sampled records that have moved to another shard are left out: %d."
+              .formatted(movedCount));
+    }
   }
 
   private @Nullable String readChanges(CopyReader reader) throws IOException {

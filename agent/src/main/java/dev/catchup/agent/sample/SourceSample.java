@@ -29,6 +29,7 @@ final class SourceSample implements SourceSink {
   record Version(
       byte[] key,
       long position,
+      long commitTimeMillis,
       byte[] document,
       ExpectedRows rows,
       Queue<List<Long>> earlierRowHashes) {}
@@ -127,7 +128,8 @@ final class SourceSample implements SourceSink {
     }
     ExpectedRows rows = new ExpectedRows();
     projector.projectDocument(document, rows);
-    versions.put(id, new Version(key, position, document, rows, earlierRowHashes));
+    versions.put(
+        id, new Version(key, position, commitTimeMillis, document, rows, earlierRowHashes));
     admittedByteCount += document.length;
   }
 
