@@ -2,6 +2,7 @@ package dev.catchup.agent.source;
 
 import dev.catchup.core.placement.KeyHolder;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.source.ExpiredCommitTimes;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
@@ -66,7 +67,7 @@ record CrossShardDeletes(Collection<FollowedShard> shards) {
         if (version.isWritten() && !state.isKeyDeleted(key)) {
           writeNanosByKey.merge(
               key,
-              state.getCommitNanos(version.entryIndex()),
+              ExpiredCommitTimes.findMaxNanos(state, version),
               (first, second) -> first - second > 0 ? first : second);
         }
       }

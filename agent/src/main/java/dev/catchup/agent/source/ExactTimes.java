@@ -3,6 +3,7 @@ package dev.catchup.agent.source;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.placement.CommitTime;
 import dev.catchup.core.placement.KeyHolder;
+import dev.catchup.core.source.SourceShard;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Source;
 import java.io.IOException;
@@ -52,7 +53,8 @@ record ExactTimes(Source source, int number, FollowedShard shard) {
    */
   private boolean isOtherKey(KeyId key, byte @Nullable [] recordKey) {
     synchronized (shard) {
-      byte[] keyBytes = shard.findState().map(state -> state.findKeyBytes(key)).orElse(null);
+      SourceShard state = shard.findState().orElse(null);
+      byte[] keyBytes = state == null ? null : state.findKeyBytes(key);
       return recordKey != null && keyBytes != null && !Arrays.equals(recordKey, keyBytes);
     }
   }

@@ -4,11 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.agent.support.Environment;
 import dev.catchup.core.audit.AuditSession;
+import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.placement.KeyHolder;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.SourceReader;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +58,73 @@ class CrossShardDeletesTest {
     appendEntry(newShard, 3, LOCAL_KEY, null, 5);
     newShard.markCompacted(3);
     assertThat(trimHistory(List.of(oldShard, newShard))).containsExactly(DELETED_KEY);
+  }
+
+  @Test
+  void keepsTheDeleteOfAVersionWhoseShardHasLaterWrites() {
+    trimHistory(List.of(oldShard));
+
+    assertThat(trimHistory(List.of(oldShard, newShard))).containsExactly(DELETED_KEY);
+  }
+
+  @Test
+  void ordersVersionsThatHaveLeftBothHistories() {
+    appendEntry(newShard, 3, DELETED_KEY, new long[] {2}, 15);
+    newShard.markSynchronized(3, System.nanoTime(), "");
+    trimHistory(List.of(oldShard, newShard));
+
+    assertThat(findHolder(newShard).followsLiveVersion(findHolder(oldShard))).isTrue();
+    assertThat(findHolder(oldShard).followsLiveVersion(findHolder(newShard))).isFalse();
+  }
+
+  /** A restarted agent has not seen its older entries expire either. */
+  @Test
+  @ExpectedToFail(value = "engines-5", withExceptions = AssertionError.class)
+  void ordersVersionsThatExpiredUnobserved() {
+    appendEntry(newShard, 3, DELETED_KEY, new long[] {2}, 15);
+    oldShard.getState().trimHistory(System.nanoTime(), 1);
+    newShard.getState().trimHistory(System.nanoTime(), 3);
+
+    assertThat(findHolder(newShard).followsLiveVersion(findHolder(oldShard))).isTrue();
+  }
+
+  @Test
+  void datesNoTruncationByTheRecordThatTakesItsPosition() throws IOException {
+    Source source =
+        new Source() {
+          @Override
+          public SourceReader openReader(
+              String name, Set<Integer> shards, Map<Integer, ResumePoint> points) {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public Map<Long, Long> readCommitTimes(int shard, SortedSet<Long> positions) {
+            return Map.of(0L, System.currentTimeMillis());
+          }
+
+          @Override
+          public Map<Long, byte[]> readRecordKeys(int shard, SortedSet<Long> positions) {
+            return Map.of(0L, new byte[] {7});
+          }
+        };
+    StoredRecord record = new StoredRecord(DELETED_KEY, Positions.BEFORE_FIRST, 1);
+    Map<StoredRecord, KeyHolder> holders = new HashMap<>(Map.of(record, findHolder(newShard)));
+
+    new ExactTimes(source, 0, newShard).addTimes(holders, Set.of());
+
+    assertThat(holders.get(record).followsLiveVersion(findHolder(oldShard))).isFalse();
+  }
+
+  private static KeyHolder findHolder(FollowedShard shard) {
+    return KeyHolder.findHolder(
+            0,
+            shard.getState(),
+            0,
+            StoredRecord.createAbsent(DELETED_KEY),
+            Positions.MAX,
+            shard.readClocks())
+        .orElseThrow();
   }
 
   @Test

@@ -2,11 +2,13 @@ package dev.catchup.core.placement;
 
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.source.ExpiredCommitTimes;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceShardCodec;
 import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.Positions;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -153,13 +155,23 @@ public record KeyHolder(
     if (clock == null) {
       return CommitTime.UNORDERED;
     }
-    long millis =
-        clock.wallMillis()
-            - TimeUnit.NANOSECONDS.toMillis(
-                clock.nanos() - state.getCommitNanos(version.entryIndex()));
-    // The time of a dropped entry is only an upper bound.
+    long millis = convertToMillis(ExpiredCommitTimes.findMaxNanos(state, version), clock);
     return new CommitTime(
-        state.hasPreviousVersion(version) ? millis - TOLERANCE_MILLIS : Long.MIN_VALUE,
+        state.hasPreviousVersion(version)
+            ? millis - TOLERANCE_MILLIS
+            : findMinMillis(state, version, clock),
         millis + TOLERANCE_MILLIS);
+  }
+
+  private static long findMinMillis(
+      SourceShard state, SourceVersion dropped, SourceShardCodec.ClockReading clock) {
+    OptionalLong nanos = state.getExpiredTimes().findMinNanos(dropped.entryIndex());
+    return nanos.isPresent()
+        ? convertToMillis(nanos.getAsLong(), clock) - TOLERANCE_MILLIS
+        : Long.MIN_VALUE;
+  }
+
+  private static long convertToMillis(long nanos, SourceShardCodec.ClockReading clock) {
+    return clock.wallMillis() - TimeUnit.NANOSECONDS.toMillis(clock.nanos() - nanos);
   }
 }

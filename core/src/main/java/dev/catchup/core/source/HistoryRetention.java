@@ -27,6 +27,9 @@ final class HistoryRetention {
   /** The retained deletes whose keys are pinned once they are dropped. */
   private final NavigableSet<Long> pinnedEntries = new TreeSet<>();
 
+  /** Has the entries that {@link #drainExpiringDeletes} has passed. */
+  private final ExpiredCommitTimes expiredTimes = new ExpiredCommitTimes();
+
   private long listedEndIndex;
   private long scopePosition;
   private long uncountedDeleteCount;
@@ -48,6 +51,10 @@ final class HistoryRetention {
 
   long getFloor() {
     return floor;
+  }
+
+  ExpiredCommitTimes getExpiredTimes() {
+    return expiredTimes;
   }
 
   long getScopePosition() {
@@ -117,6 +124,7 @@ final class HistoryRetention {
       if (history.isDelete(entry)) {
         keys.add(new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry)));
       }
+      expiredTimes.addEntry(entry, history.getCommitNanos(entry));
       entry++;
     }
     listedEndIndex = entry;
