@@ -1,7 +1,7 @@
 # K24: a key that was deleted through another partition is `absent` in a copy that is audited later
 
 - IDs: K24
-- Status: open, fixed only while the old partition is idle (logs-4), and one source agent follows both
+- Status: open, fixed only if one source agent follows both partitions
 - Test: CrossShardDeletesTest.keepsTheDeleteOfAVersionThatAnotherAgentFollows, CrossShardDeletesTest.keepsOnlyTheDeleteOfAnEarlierLiveVersion
 
 A model-run review found it. The fault case `moved-delete-late-copy-agent` shows it. A source agent trims nothing in its first

@@ -1,7 +1,13 @@
 # logs-4: K24 remains if the key's old partition gets writes
 
 - IDs: logs-4
-- Status: open, no fix tried
-- Test: the fault case `moved-delete-busy-partition` (expected to fail)
+- Status: fixed
+- Test: CrossShardDeletesTest.keepsTheDeleteOfAVersionWhoseShardHasLaterWrites
 
 Found by a model-run test on real processes. [Its report](../../testing/fault-cases/logs/FINDS.md) has the trigger, the effect and the cause.
+
+**Cause.** Every dropped entry had the time of the history's floor, which follows the trim in a partition with writes.
+
+**Fix.** `ExpiredCommitTimes` keeps the time bounds of expired entries in up to 128 ranges per shard, which are merged as they age. The limits of [K24](K24.md) remain.
+
+**Cost.** About 6 KiB per shard, only if a copy's shards are looked up in a Kafka source.
