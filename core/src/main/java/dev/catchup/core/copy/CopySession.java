@@ -204,11 +204,7 @@ public final class CopySession {
     if (hasStoredWatermark) {
       table.recordStoredWatermark(watermark);
     }
-    TableRequest request =
-        table
-            .createRequest(keys -> List.copyOf(index.findSnapshotRecords(keys).values()))
-            .withMaxVerifiedPosition(maxVerifiedPosition)
-            .withListedPosition(listedPosition);
+    TableRequest request = createRequest(table);
     Summary previous = summary;
     summary =
         new Summary(
@@ -325,6 +321,13 @@ public final class CopySession {
     if (decidedKeys != null) {
       decidedKeys.removeIf(key -> !index.hasSnapshot() || !table.hasGap(key, false));
     }
+  }
+
+  private TableRequest createRequest(GapTable table) {
+    return table
+        .createRequest(keys -> List.copyOf(index.findSnapshotRecords(keys).values()))
+        .withMaxVerifiedPosition(maxVerifiedPosition)
+        .withListedPosition(listedPosition);
   }
 
   private SessionStart createStart(GapTable table, boolean hasStoredWatermark) {
