@@ -1,7 +1,13 @@
 # renames-5: the stated expression fails if the renamed column is newer than the topic
 
 - IDs: renames-5
-- Status: open, no fix tried
-- Test: the fault case `rename-expression` (expected to fail)
+- Status: fixed
+- Test: PathTest.statesRenameExpressionThatAcceptsEventWithNeitherName
 
-Found by a model-run test on real processes. [Its report](../../testing/fault-cases/renames/FINDS.md) has the trigger, the effect and the cause.
+Found by a model-run test on real processes ([report](../../testing/fault-cases/renames/FINDS.md)). With the stated expression, the view was `UNKNOWN` (`undecodable_record`).
+
+**Cause.** The expression guarded one name, and the events from before `ADD COLUMN` have neither.
+
+**Fix.** The messages and the manual state an expression that guards both, and is otherwise null. The fault case had a copy of the old expression, and now reads it from `docs/changes.md`.
+
+**Cost.** None.

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Changes columns between Debezium and its JDBC sink, and reproduces the bugs renames-N. Run from the project's root: cases.py CASE... | all | controls | list."""
 import json
+import re
 import sys
 from pathlib import Path
 
@@ -37,6 +38,11 @@ def audit_fields(case, fields, is_previous=False, null_equals_absent=False, **so
 
 def build_rename_field(old_name, new_name):
     return {new_name: {"expression": f"has(doc.{new_name}) ? doc.{new_name} : doc.{old_name}"}}
+
+
+def find_stated_expression(text):
+    match = re.search(r'expression:? "(has\(.*?)"', text)
+    return match and match[1]
 
 
 @register_case(renamed_null_control={"definition": "", "value": "NULL"},
@@ -83,7 +89,8 @@ def check_rename_expression(case, last_key=30):
     case.assert_baseline()
     case.execute_on_both("ALTER TABLE items RENAME note TO remark")
     write_rows(case, build_insert(101, 110, "'new', 'second'"))
-    audit_fields(case, {"title": {}, **build_rename_field("note", "remark")}, null_equals_absent=True)
+    expression = find_stated_expression((HARNESS_DIRECTORY.parents[1] / "docs/changes.md").read_text())
+    audit_fields(case, {"title": {}, "remark": {"expression": expression.replace("new", "remark").replace("old", "note")}}, null_equals_absent=True)
     case.assert_status_absent("MISSING", 15)
     case.assert_within(20, "with the expression", "CAUGHT_UP")
 
@@ -131,7 +138,11 @@ def check_renamed_whole_row(case, excludes_column=True, is_previous=False):
     write_rows(case, build_insert(101, 110))
     case.assert_status_absent("MISSING", 8)
     case.observations.append(case.describe_verdicts())
-    if excludes_column:
+    expression = find_stated_expression(case.query_api("status")["verdicts"][0].get("reason_detail") or "")
+    if excludes_column and expression:
+        audit_fields(case, {"heading": {"expression": expression}})
+        case.assert_intact()
+    elif excludes_column:
         audit_fields(case, {}, excluded_columns=["title"])
     case.assert_status_absent("MISSING", 25)
     case.observations.append(case.describe_verdicts())

@@ -121,6 +121,13 @@ public record Projection(
     return fields.stream().map(field -> new Field(field.name(), field.type())).toList();
   }
 
+  public List<String> listOptionalFieldNames() {
+    return fields.stream()
+        .filter(field -> field.isOptional() && field.expression() == null)
+        .map(FieldDeclaration::name)
+        .toList();
+  }
+
   /** Returns this projection for stores that all tell a JSON column's null from SQL NULL. */
   public Projection withDistinctJsonNull() {
     return new Projection(

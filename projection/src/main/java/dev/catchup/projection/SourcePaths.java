@@ -128,13 +128,13 @@ public final class SourcePaths {
             && otherNames.stream().noneMatch(name -> isReadBy(path.subject(), name))) {
           return Optional.of(
               ("%s reads the column '%s', but some events have %s instead; after a rename, read both"
-                      + " with the expression \"has(doc.%2$s) ? doc.%2$s : doc.%4$s\"; after a drop, list"
+                      + " with the expression \"%s\"; after a drop, list"
                       + " the dropped column in the source's excluded_columns")
                   .formatted(
                       path.subject(),
                       column.getKey(),
                       otherNames,
-                      otherNames.size() == 1 ? otherNames.getFirst() : "OTHER_NAME"));
+                      SourceSchema.formatRenameExpression(column.getKey(), otherNames)));
         }
       }
     }

@@ -86,6 +86,33 @@ class PathTest {
   }
 
   @Test
+  void readsAbsentColumnAsNullOnlyBetweenTables() {
+    Projection documents = createProjection("f", "a");
+    Projection tables = documents.withDistinctJsonNull();
+
+    assertThat(hashSource(tables, "{}")).isEqualTo(hashStored(tables, "{\"f\": null}").hash());
+    assertThat(hashSource(tables, "{}")).isNotEqualTo(hashStored(tables, "{\"f\": \"\"}").hash());
+    assertThat(hashSource(documents, "{}"))
+        .isNotEqualTo(hashStored(documents, "{\"f\": null}").hash());
+  }
+
+  @Test
+  void statesRenameExpressionThatAcceptsEventWithNeitherName() {
+    String expression =
+        findRenamedColumn(createProjection("f", "b")).orElseThrow().split("\"", -1)[1];
+    FieldDeclaration field =
+        FieldDeclaration.parseAttributes("f", Map.of("type", "string", "expression", expression));
+    Projection projection = new Projection(null, null, List.of(field)).withDistinctJsonNull();
+
+    assertThat(findRenamedColumn(projection)).isEmpty();
+    assertThat(hashSource(projection, "{}"))
+        .isEqualTo(hashStored(projection, "{\"f\": null}").hash());
+    assertThat(hashStored(projection, "{\"f\": \"x\"}").hash())
+        .isEqualTo(hashSource(projection, "{\"a\": \"x\"}"))
+        .isEqualTo(hashSource(projection, "{\"b\": \"x\"}"));
+  }
+
+  @Test
   void namesRenamedColumnUnlessItsReaderReadsBothNames() {
     assertThat(findRenamedColumn(createProjection("f", "a.x"))).isPresent();
     assertThat(findRenamedColumn(createProjection("f", "b"))).isPresent();

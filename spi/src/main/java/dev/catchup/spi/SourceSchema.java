@@ -88,6 +88,12 @@ public record SourceSchema(
         isCommon ? first.initialValues : "");
   }
 
+  /** Returns the field expression that reads a column under both of its names. */
+  public static String formatRenameExpression(String name, List<String> alternativeNames) {
+    return "has(doc.%1$s) ? doc.%1$s : has(doc.%2$s) ? doc.%2$s : null"
+        .formatted(name, alternativeNames.size() == 1 ? alternativeNames.getFirst() : "OTHER_NAME");
+  }
+
   /** Returns whether the columns are those of a log's records, which shows no DDL. */
   public boolean isLog() {
     return keyNames.isEmpty();

@@ -13,13 +13,25 @@ import java.util.stream.IntStream;
  * @param sourceShardCount the value of {@code source.shards}
  * @param copyShards the shards that this copy holds
  * @param ignoredFields the paths that a view of whole documents does not compare
+ * @param optionalFieldNames the fields that read a path with {@code optional: true}
  */
 public record ViewDefinition(
     List<Field> fields,
     boolean hasSeveralRowsPerRecord,
     int sourceShardCount,
     Set<Integer> copyShards,
-    List<String> ignoredFields) {
+    List<String> ignoredFields,
+    List<String> optionalFieldNames) {
+  /** Describes a view without optional fields. */
+  public ViewDefinition(
+      List<Field> fields,
+      boolean hasSeveralRowsPerRecord,
+      int sourceShardCount,
+      Set<Integer> copyShards,
+      List<String> ignoredFields) {
+    this(fields, hasSeveralRowsPerRecord, sourceShardCount, copyShards, ignoredFields, List.of());
+  }
+
   /** Describes a copy that holds the first {@code copyShardCount} shards. */
   public ViewDefinition(
       List<Field> fields,

@@ -55,7 +55,8 @@ public final class CopyParser {
             view.projection().rows() != null,
             source.getShardCount(),
             shards,
-            view.projection().ignoredFields());
+            view.projection().ignoredFields(),
+            view.projection().listOptionalFieldNames());
     ConfiguredStore<Copy> configured =
         storeParser.parseCopy(copy, definition, shards, source::isOneLog, requiresSecrets);
     if (configured.store().hasSharedWatermark() && !source.isOneLog(shards)) {

@@ -163,6 +163,49 @@ abstract class ReportedSinkCases extends DebeziumPipelineBase {
   }
 
   @Test
+  void namesDroppedColumnOfOptionalField() throws Exception {
+    name = "replaced";
+    postgres.executeSql(
+        "CREATE TABLE replaced_sink (id int PRIMARY KEY, legacy text, note text)",
+        "INSERT INTO replaced_sink VALUES (1, 'a', 'a')");
+    writeEvents("legacy", "note");
+    String projection =
+        "projection: {fields: {legacy: %1$s, note: %1$s}},"
+            .formatted("{type: string, optional: true}");
+    try (TestAuditor auditor = startAuditor("debezium", "", projection)) {
+      auditor.waitForUnknown("sink", "column 'legacy', which the source's latest events lack");
+    }
+  }
+
+  @Test
+  void statesRenameExpressionForWholeRows() throws Exception {
+    name = "whole";
+    postgres.executeSql(
+        "CREATE TABLE whole_sink (id int PRIMARY KEY, heading text)",
+        "INSERT INTO whole_sink VALUES (1, 'a')");
+    writeEvents("title", "heading");
+    try (TestAuditor auditor = startAuditor("")) {
+      auditor.waitForUnknown("sink", "has(doc.title) ? doc.title : has(doc.heading)");
+    }
+  }
+
+  @Test
+  void namesFieldWhoseAddedColumnLacksSourceDefault() throws Exception {
+    name = "defaulted";
+    postgres.executeSql(
+        "CREATE TABLE defaulted (id int PRIMARY KEY, a text)",
+        "CREATE TABLE defaulted_sink (id int PRIMARY KEY, a text, b text)",
+        "INSERT INTO defaulted VALUES (1, 'a')");
+    startConnectors("", "");
+    postgres.executeSql(
+        "ALTER TABLE defaulted ADD b text DEFAULT 'b'", "INSERT INTO defaulted VALUES (2, 'a')");
+    try (TestAuditor auditor =
+        startAuditor("debezium", "", "projection: {fields: {b: {type: string}}},")) {
+      auditor.waitForUnknown("sink", "lacks the default with which the source added");
+    }
+  }
+
+  @Test
   void namesColumnThatVolatileDefaultFilled() throws Exception {
     name = "random";
     postgres.executeSql(
@@ -271,6 +314,19 @@ abstract class ReportedSinkCases extends DebeziumPipelineBase {
       waitUntilCaughtUp(auditor);
       auditor.assertNoFinding("sink", Duration.ZERO);
     }
+  }
+
+  /** Writes and commits one event of the key 1 for each of {@code columnNames}. */
+  private void writeEvents(String... columnNames) throws Exception {
+    String event = "{\"op\": \"u\", \"after\": {\"id\": 1, \"%s\": \"a\"}}";
+    try (var producer = createProducer()) {
+      for (String columnName : columnNames) {
+        producer
+            .send(new ProducerRecord<>(getTopic(), "{\"id\": 1}", event.formatted(columnName)))
+            .get();
+      }
+    }
+    commitOffset(columnNames.length);
   }
 
   private void waitForSinkRow(String condition) {

@@ -44,7 +44,10 @@ public final class RenameDetector {
     return Map.copyOf(alternativeNames);
   }
 
-  /** An idle or trimmed partition may have rows from only one side of the rename. */
+  /**
+   * An idle or trimmed partition may have rows from only one side of the rename. One that had no
+   * write while the first name existed sees the second as an added column.
+   */
   private static boolean permitsRename(
       Map<String, Column> columns, String firstName, String secondName) {
     Column first = columns.get(firstName);
@@ -53,12 +56,11 @@ public final class RenameDetector {
       return isReplacedBy(first, second) || isReplacedBy(second, first);
     }
     Column column = first == null ? second : first;
-    return column == null || !isAddedOrDroppedAlone(column, columns.values());
+    return column == null || !isDroppedAlone(column, columns.values());
   }
 
-  private static boolean isAddedOrDroppedAlone(Column column, Collection<Column> columns) {
-    return (column.isAdded() && columns.stream().noneMatch(other -> isReplacedBy(other, column)))
-        || (column.isRemoved() && columns.stream().noneMatch(other -> isReplacedBy(column, other)));
+  private static boolean isDroppedAlone(Column column, Collection<Column> columns) {
+    return column.isRemoved() && columns.stream().noneMatch(other -> isReplacedBy(column, other));
   }
 
   private static boolean isReplacedBy(Column previous, Column next) {

@@ -31,6 +31,12 @@ class RenameDetectorTest {
     assertThat(findAlternativeNames(topic)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"k ka kb/k kb", "k ka/k kb", "ka kb/k kb", "k ka/kb"})
+  void findsRenameOfAddedColumn(String topic) {
+    assertThat(findAlternativeNames(topic)).isEqualTo(RENAME);
+  }
+
   @Test
   void ignoresDocumentsWithoutSchema() {
     List<TopicColumns> partitions =

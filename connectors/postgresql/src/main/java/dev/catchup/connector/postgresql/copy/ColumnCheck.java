@@ -30,6 +30,7 @@ record ColumnCheck(
     TableSchema copy,
     ColumnCatalog catalog,
     boolean hasFields,
+    List<Field> optionalFields,
     OptionalLong watermark,
     boolean replaysDdl) {
 
@@ -41,10 +42,10 @@ record ColumnCheck(
               .filter(each -> each.memberName().equals(member.name()))
               .findFirst()
               .orElse(null);
-      // The source agent checks that a field reads both names of a renamed column.
       if (member.presence() == Presence.REMOVED
-          && (!hasFields || (column != null && member.alternativeNames().isEmpty()))) {
+          && (!hasFields || (column != null && !mayHoldRenamedColumn(column, member)))) {
         return describeProblem(
+            member,
             "cannot be compared in the column '"
                 + member.name()
                 + "', which the source's latest events lack",
@@ -52,16 +53,23 @@ record ColumnCheck(
       }
       if (column == null && !hasFields && isRequired(member)) {
         return describeProblem(
-            "lacks the source's column '" + member.name() + "'", "add or rename it, or ");
+            member, "lacks the source's column '" + member.name() + "'", "add or rename it, or ");
       }
       if (column != null
           && member.presence() == Presence.ADDED
           && (hasOwnInitialValue(column, hasher) || catalog.hasComputedDefault(column.number()))) {
         return describeProblem(
+            member,
             "gave its existing rows a value in the added column '"
                 + member.name()
                 + "' that the source does not state",
             "");
+      }
+      if (column != null && hasFields && lacksSourceDefault(column, member)) {
+        return Optional.of(
+            ("%s lacks the default with which the source added the column '%s'; write the source's"
+                    + " earlier rows again, and then set that default in the copy")
+                .formatted(copy.name(), member.name()));
       }
       if (column != null
           && !hasFields
@@ -72,6 +80,7 @@ record ColumnCheck(
                 ? "set decode_logical_types to false if it holds the converter's encoding, or "
                 : "change it, or ";
         return describeProblem(
+            member,
             "has the type %s in the column '%s', but the source has %s"
                 .formatted(column.type(), column.name(), member.type()),
             encoding);
@@ -91,6 +100,23 @@ record ColumnCheck(
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * The source agent checks that a field reads both names of a renamed column, but takes two
+   * optional fields for a dropped column and an added one.
+   */
+  private boolean mayHoldRenamedColumn(Column column, Member member) {
+    return !member.alternativeNames().isEmpty()
+        && optionalFields.stream().noneMatch(field -> CopySelector.holdsField(column, field));
+  }
+
+  /** A field is NULL in an event from before ADD COLUMN, which would match the copy's NULL. */
+  private boolean lacksSourceDefault(Column column, Member member) throws SQLException {
+    return member.presence() == Presence.ADDED
+        && member.hasInitialValue()
+        && member.alternativeNames().isEmpty()
+        && catalog.hasNullDefault(column.number());
   }
 
   /** A sink may add a log's column with the first value; until then it hashes like NULL. */
@@ -119,11 +145,18 @@ record ColumnCheck(
     return !hasher.hashFields(document, 0, document.length).hashesByName().isEmpty();
   }
 
-  private Optional<String> describeProblem(String cause, String remedy) {
-    return Optional.of("%s %s; %s%s".formatted(copy.name(), cause, remedy, getExclusionRemedy()));
+  private Optional<String> describeProblem(Member member, String cause, String remedy) {
+    return Optional.of(
+        "%s %s; %s%s".formatted(copy.name(), cause, remedy, getExclusionRemedy(member)));
   }
 
-  private String getExclusionRemedy() {
+  private String getExclusionRemedy(Member member) {
+    if (!member.alternativeNames().isEmpty()) {
+      // Excluding one name of a renamed column would remove the value from the events that have it.
+      return ("after a rename, list the view's fields and read both names with the expression"
+              + " \"%s\"; only after a drop, list the dropped column in the source's excluded_columns")
+          .formatted(SourceSchema.formatRenameExpression(member.name(), member.alternativeNames()));
+    }
     return source.isLog()
         ? "list it in the source's excluded_columns, or list the view's fields"
         : "list the view's fields";

@@ -31,6 +31,7 @@ final class CopySelector implements TableSchema.Selector {
       new SourceSchema("", Positions.NONE, List.of(), List.of(), "");
 
   private final List<Field> fields;
+  private final List<Field> optionalFields;
   private final String positionColumn;
   private final Set<String> ignoredFields;
   private final RecordLayout declaredLayout;
@@ -49,6 +50,8 @@ final class CopySelector implements TableSchema.Selector {
 
   CopySelector(PostgresCopy copy) {
     fields = copy.view().fields();
+    List<String> optionalNames = copy.view().optionalFieldNames();
+    optionalFields = fields.stream().filter(field -> optionalNames.contains(field.name())).toList();
     positionColumn = copy.positionColumn();
     ignoredFields = Set.copyOf(copy.view().ignoredFields());
     declaredLayout = copy.layout();
@@ -103,7 +106,8 @@ final class CopySelector implements TableSchema.Selector {
       RowHasher.JsonRowHasher hasher)
       throws SQLException {
     ColumnCheck check =
-        new ColumnCheck(shardSchema, schema, catalog, !fields.isEmpty(), watermark, replaysDdl);
+        new ColumnCheck(
+            shardSchema, schema, catalog, !fields.isEmpty(), optionalFields, watermark, replaysDdl);
     Optional<String> problem = check.findProblem(hasher);
     return problem.isPresent() ? problem : check.findFieldProblem(fields);
   }
