@@ -1,5 +1,6 @@
 package dev.catchup.projection;
 
+import dev.catchup.spi.Positions;
 import dev.catchup.spi.SourceSchema;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /** The paths that a projection reads in source documents, and the checks that they exist. */
@@ -112,6 +114,15 @@ public final class SourcePaths {
    * would be projected without the value, and differ from an intact copy.
    */
   public Optional<String> findRenamedColumn(SourceSchema schema) {
+    return findRenamedColumn(schema, _ -> true);
+  }
+
+  /**
+   * Also accepts a name that every compared row has.
+   *
+   * @param mayHaveRowBefore tests whether a compared row may have been written before a position
+   */
+  public Optional<String> findRenamedColumn(SourceSchema schema, LongPredicate mayHaveRowBefore) {
     Map<String, List<String>> otherNamesByColumn = new TreeMap<>();
     for (SourceSchema.Member member : schema.members()) {
       for (String name : member.alternativeNames()) {
@@ -125,7 +136,8 @@ public final class SourcePaths {
       List<String> otherNames = column.getValue();
       for (SourcePath path : paths) {
         if (path.startsWithMember(column.getKey())
-            && otherNames.stream().noneMatch(name -> isReadBy(path.subject(), name))) {
+            && otherNames.stream().noneMatch(name -> isReadBy(path.subject(), name))
+            && mayLackColumn(schema, column.getKey(), mayHaveRowBefore)) {
           return Optional.of(
               ("%s reads the column '%s', but some events have %s instead; after a rename, read both"
                       + " with the expression \"%s\"; after a drop, list"
@@ -139,6 +151,15 @@ public final class SourcePaths {
       }
     }
     return Optional.empty();
+  }
+
+  /** A record that lacks a column of the filter or of {@code rows} may have no row to test. */
+  private boolean mayLackColumn(SourceSchema schema, String name, LongPredicate mayHaveRowBefore) {
+    long addedPosition =
+        schema.findMember(name).map(SourceSchema.Member::addedPosition).orElse(Positions.NONE);
+    return addedPosition == Positions.NONE
+        || selectsByMember(name)
+        || mayHaveRowBefore.test(addedPosition);
   }
 
   private boolean isReadBy(String subject, String memberName) {

@@ -37,15 +37,27 @@ public record SourceSchema(
    * @param hasInitialValue whether {@code initialValues} has this member
    * @param alternativeNames the names that it may have in a log's records from before or after a
    *     rename
+   * @param addedPosition the position since which a log's records have it under this name; {@link
+   *     Positions#NONE} if it was not seen to appear, or is removed. Only source agents know it
    */
   public record Member(
       String name,
       String type,
       boolean hasInitialValue,
       Presence presence,
-      List<String> alternativeNames) {
+      List<String> alternativeNames,
+      long addedPosition) {
     public Member {
       alternativeNames = List.copyOf(alternativeNames);
+    }
+
+    public Member(
+        String name,
+        String type,
+        boolean hasInitialValue,
+        Presence presence,
+        List<String> alternativeNames) {
+      this(name, type, hasInitialValue, presence, alternativeNames, Positions.NONE);
     }
 
     public Member(String name, String type, boolean hasInitialValue, Presence presence) {

@@ -138,7 +138,12 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     if (stateProblem.isPresent()) {
       return new Refusal(stateProblem.get());
     }
-    Optional<String> pathProblem = view.replica().findPathProblem(shard, view.sourcePaths());
+    Optional<String> pathProblem =
+        view.replica()
+            .findPathProblem(
+                shard,
+                view.sourcePaths(),
+                position -> mayHaveRowBefore(position, view, shard, key, message));
     if (pathProblem.isPresent()) {
       return createRefusal(Reason.CONFIGURATION_MISMATCH, pathProblem.get());
     }
@@ -149,6 +154,28 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     long snapshotNanos =
         arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.getSnapshotAgeMillis());
     return runRound(view, shard, key, message, snapshotNanos, arrivalNanos);
+  }
+
+  private static boolean mayHaveRowBefore(
+      long position,
+      AuditedView view,
+      FollowedShard shard,
+      SessionKey key,
+      CopyMessageProto message) {
+    if (!message.hasSnapshot()) {
+      return false; // An answer continues a round whose snapshot has passed this check.
+    }
+    long watermark = message.getSnapshot().getWatermark();
+    OldestRows rows = shard.getSchema().getOldestRows();
+    synchronized (shard) {
+      return shard
+          .findState()
+          .map(
+              state ->
+                  rows.mayHaveRowBefore(
+                      position, state, key, view.policy().projection(), watermark))
+          .orElse(true);
+    }
   }
 
   private static SourceMessage runRound(

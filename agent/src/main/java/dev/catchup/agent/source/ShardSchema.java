@@ -5,6 +5,7 @@ import dev.catchup.protocol.SchemaCodec;
 import dev.catchup.spi.SourceSchema;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the source has stated about the documents of one shard. Thread-safe. */
@@ -16,6 +17,11 @@ final class ShardSchema {
 
   private volatile @Nullable Statement statement;
   private final FeedLimits feedLimits = new FeedLimits();
+  private final OldestRows oldestRows = new OldestRows();
+
+  OldestRows getOldestRows() {
+    return oldestRows;
+  }
 
   FeedLimits getFeedLimits() {
     return feedLimits;
@@ -30,14 +36,14 @@ final class ShardSchema {
   }
 
   /** Describes a path that the source's schema lacks, in all records or since a rename. */
-  Optional<String> findUnknownColumn(SourcePaths paths) {
+  Optional<String> findUnknownColumn(SourcePaths paths, LongPredicate mayHaveRowBefore) {
     return Optional.ofNullable(memberNames)
         .flatMap(paths::findUnknownColumn)
         .or(
             () ->
                 Optional.ofNullable(statement)
                     .map(Statement::schema)
-                    .flatMap(paths::findRenamedColumn));
+                    .flatMap(schema -> paths.findRenamedColumn(schema, mayHaveRowBefore)));
   }
 
   /** Returns the source's schema unless it has none, or has the one with {@code fingerprint}. */

@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -276,7 +277,8 @@ final class SourceReplica implements AutoCloseable {
   }
 
   /** Describes a path of a projection that the records of the source do not have. */
-  Optional<String> findPathProblem(FollowedShard shard, SourcePaths paths) {
+  Optional<String> findPathProblem(
+      FollowedShard shard, SourcePaths paths, LongPredicate mayHaveRowBefore) {
     // Until the shard is read to its head, a record with the path may follow.
     Predicate<String> isUnresolved =
         path ->
@@ -286,7 +288,7 @@ final class SourceReplica implements AutoCloseable {
                 && shard.findResumePoint().isPresent();
     return shard
         .getSchema()
-        .findUnknownColumn(paths)
+        .findUnknownColumn(paths, mayHaveRowBefore)
         .or(() -> paths.findUnresolvedPath(isUnresolved));
   }
 

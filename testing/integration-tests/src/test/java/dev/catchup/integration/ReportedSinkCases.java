@@ -178,6 +178,29 @@ abstract class ReportedSinkCases extends DebeziumPipelineBase {
   }
 
   @Test
+  void auditsNewNameOnlyWhileNoRowAtWatermarkPredatesRename() throws Exception {
+    name = "rewritten";
+    postgres.executeSql(
+        "CREATE TABLE rewritten_sink (id int PRIMARY KEY, heading text)",
+        "INSERT INTO rewritten_sink VALUES (1, 'a')");
+    writeEvents("title", "heading");
+    try (TestAuditor auditor =
+        startAuditor("debezium", "", "projection: {fields: {heading: {type: string}}},")) {
+      waitUntilVerified(auditor);
+      commitOffset(1);
+      auditor.waitForUnknown("sink", "has(doc.heading)");
+      auditor.stopAgent();
+      commitOffset(2);
+      auditor.startAgent();
+      waitUntilVerified(auditor);
+      auditor.assertNoFinding("sink", Duration.ZERO);
+
+      postgres.executeSql("UPDATE rewritten_sink SET heading = 'b'");
+      auditor.waitForFinding("sink", "corrupt", "1");
+    }
+  }
+
+  @Test
   void statesRenameExpressionForWholeRows() throws Exception {
     name = "whole";
     postgres.executeSql(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.primitives.Bytes;
+import dev.catchup.spi.Positions;
 import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.SourceSchema.Presence;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ public final class TopicColumns {
    * @param initialValue JSON, or empty
    * @param addedVersion the version in which the column last appeared; 0 if unknown
    * @param removedVersion the version since which it is absent; 0 if it is present, or if unknown
+   * @param addedOffset the offset at which it last appeared after an earlier row; 0 if unknown
    */
   record Column(
       String name,
@@ -64,9 +66,10 @@ public final class TopicColumns {
       boolean isAdded,
       boolean isRemoved,
       long addedVersion,
-      long removedVersion) {
+      long removedVersion,
+      long addedOffset) {
     /** Returns this column after a row, in which it is {@code column} or absent. */
-    Column applyRow(@Nullable RowColumn column, long nextVersion) {
+    Column applyRow(@Nullable RowColumn column, long nextVersion, long offset) {
       return column == null
           ? new Column(
               name,
@@ -75,7 +78,8 @@ public final class TopicColumns {
               isAdded,
               true,
               addedVersion,
-              isRemoved ? removedVersion : nextVersion)
+              isRemoved ? removedVersion : nextVersion,
+              0)
           : new Column(
               name,
               column.type(),
@@ -83,7 +87,8 @@ public final class TopicColumns {
               isAdded,
               false,
               isRemoved ? nextVersion : addedVersion,
-              0);
+              0,
+              isRemoved ? offset : addedOffset);
     }
 
     Presence choosePresence() {
@@ -124,7 +129,7 @@ public final class TopicColumns {
     }
   }
 
-  /** Omits each column's trailing versions that are 0. */
+  /** Omits each column's trailing numbers that are 0. */
   public String formatColumns() {
     ArrayNode arrays = COMPACT_JSON.valueToTree(columns);
     for (JsonNode column : arrays) {
@@ -136,7 +141,7 @@ public final class TopicColumns {
   }
 
   /** Returns the columns after {@code change}; this object if they are the same. */
-  public TopicColumns addChange(Change change) {
+  public TopicColumns addChange(Change change, long offset) {
     if (change.columns.isEmpty()) {
       return addMembers(change.document);
     }
@@ -144,13 +149,21 @@ public final class TopicColumns {
     change.columns.forEach(column -> present.put(column.name(), column));
     List<Column> merged = new ArrayList<>();
     for (Column known : columns) {
-      merged.add(known.applyRow(present.remove(known.name()), version + 1));
+      merged.add(known.applyRow(present.remove(known.name()), version + 1, offset));
     }
     boolean isAdded = !columns.isEmpty();
     for (RowColumn column : present.values()) {
       String initialValue = isAdded ? column.defaultValue() : "";
       merged.add(
-          new Column(column.name(), column.type(), initialValue, isAdded, false, version + 1, 0));
+          new Column(
+              column.name(),
+              column.type(),
+              initialValue,
+              isAdded,
+              false,
+              version + 1,
+              0,
+              isAdded ? offset : 0));
     }
     return merged.equals(columns) ? this : new TopicColumns(List.copyOf(merged));
   }
@@ -174,7 +187,8 @@ public final class TopicColumns {
       return this;
     }
     List<Column> merged = new ArrayList<>(columns);
-    newNames.forEach(name -> merged.add(new Column(name, "", "", !columns.isEmpty(), false, 0, 0)));
+    newNames.forEach(
+        name -> merged.add(new Column(name, "", "", !columns.isEmpty(), false, 0, 0, 0)));
     return new TopicColumns(List.copyOf(merged));
   }
 
@@ -198,7 +212,8 @@ public final class TopicColumns {
                         column.type(),
                         !column.initialValue().isEmpty(),
                         column.choosePresence(),
-                        alternativeNames.getOrDefault(column.name(), List.of())))
+                        alternativeNames.getOrDefault(column.name(), List.of()),
+                        column.addedOffset() > 0 ? column.addedOffset() : Positions.NONE))
             .toList();
     return members.isEmpty() ? null : new SourceSchema("", 0, members, List.of(), initialValues);
   }

@@ -44,8 +44,8 @@ final class ColumnTracker {
   }
 
   /** Returns the document of the entry for {@code write}. */
-  byte[] acceptWrite(Change write) {
-    TopicColumns newColumns = isEnabled ? columns.addChange(write) : columns;
+  byte[] acceptWrite(Change write, long offset) {
+    TopicColumns newColumns = isEnabled ? columns.addChange(write, offset) : columns;
     if (!newColumns.equals(columns)) {
       columns = newColumns;
       // Idle partitions must learn of a rename before this one reaches its head.

@@ -126,7 +126,7 @@ final class EntryWriter {
     } else if (change.kind == Change.Kind.UNDECODABLE) {
       sink.appendUndecodableEntry(shard, offset, change.key, change.reason, timeMillis);
     } else {
-      sink.appendEntry(shard, offset, change.key, columns.acceptWrite(change), timeMillis);
+      sink.appendEntry(shard, offset, change.key, columns.acceptWrite(change, offset), timeMillis);
     }
   }
 

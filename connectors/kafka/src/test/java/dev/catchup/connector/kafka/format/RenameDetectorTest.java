@@ -1,9 +1,12 @@
 package dev.catchup.connector.kafka.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.kafka.format.TopicColumns.RowColumn;
+import dev.catchup.spi.Positions;
+import dev.catchup.spi.SourceSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,10 +47,19 @@ class RenameDetectorTest {
             .map(
                 json ->
                     TopicColumns.NONE.addChange(
-                        Change.createChange(new byte[1], json.getBytes(UTF_8))))
+                        Change.createChange(new byte[1], json.getBytes(UTF_8)), 0))
             .toList();
 
     assertThat(RenameDetector.findAlternativeNames(partitions)).isEmpty();
+  }
+
+  @Test
+  void statesOffsetAtWhichPresentColumnLastAppeared() {
+    SourceSchema schema = addRows(TopicColumns.NONE, "ka kb ka kb kb").createSchema(RENAME);
+
+    assertThat(requireNonNull(schema).members())
+        .extracting(SourceSchema.Member::addedPosition)
+        .containsExactly(Positions.NONE, Positions.NONE, 3L);
   }
 
   @Test
@@ -67,6 +79,7 @@ class RenameDetectorTest {
   /** Restores the columns from their text after each row, as a restart does. */
   private static TopicColumns addRows(TopicColumns initialColumns, String rows) {
     TopicColumns columns = initialColumns;
+    long offset = 0;
     for (String row : rows.split(" ", -1)) {
       Change change =
           Change.createWrite(new byte[1], new byte[0], Set.of(), true)
@@ -74,7 +87,9 @@ class RenameDetectorTest {
                   row.chars()
                       .mapToObj(name -> new RowColumn(Character.toString(name), "", ""))
                       .toList());
-      columns = TopicColumns.parseColumns(columns.addChange(change).formatColumns()).orElseThrow();
+      columns =
+          TopicColumns.parseColumns(columns.addChange(change, offset++).formatColumns())
+              .orElseThrow();
     }
     return columns;
   }
