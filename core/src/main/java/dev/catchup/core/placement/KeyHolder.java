@@ -165,7 +165,7 @@ public record KeyHolder(
 
   private static long findMinMillis(
       SourceShard state, SourceVersion dropped, SourceShardCodec.ClockReading clock) {
-    OptionalLong nanos = state.getExpiredTimes().findMinNanos(dropped.entryIndex());
+    OptionalLong nanos = ExpiredCommitTimes.findMinNanos(state, dropped.entryIndex());
     return nanos.isPresent()
         ? convertToMillis(nanos.getAsLong(), clock) - TOLERANCE_MILLIS
         : Long.MIN_VALUE;

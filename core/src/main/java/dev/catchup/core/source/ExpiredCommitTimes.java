@@ -28,8 +28,8 @@ public final class ExpiredCommitTimes {
   private final List<Range> ranges = new ArrayList<>();
 
   /** Returns a time that is no later than the commit of an entry. */
-  public OptionalLong findMinNanos(long entryIndex) {
-    Range range = findRange(entryIndex);
+  public static OptionalLong findMinNanos(SourceShard state, long entryIndex) {
+    Range range = state.getRetention().getExpiredTimes().findRange(entryIndex);
     return range == null || entryIndex < range.startIndex()
         ? OptionalLong.empty()
         : OptionalLong.of(range.minNanos());
@@ -41,7 +41,7 @@ public final class ExpiredCommitTimes {
     Range range =
         state.hasPreviousVersion(version)
             ? null
-            : state.getExpiredTimes().findRange(version.entryIndex());
+            : state.getRetention().getExpiredTimes().findRange(version.entryIndex());
     return range != null && range.maxNanos() - nanos < 0 ? range.maxNanos() : nanos;
   }
 

@@ -183,10 +183,6 @@ public final class SourceShard {
     return retention.getCommitNanos(entryIndex);
   }
 
-  public ExpiredCommitTimes getExpiredTimes() {
-    return retention.getExpiredTimes();
-  }
-
   /** Starts loading the slots of keys that are about to be written. */
   public void prefetchKeys(long[] keyHighs) {
     index.prefetchKeys(keyHighs);
