@@ -341,12 +341,11 @@ abstract class ReportedSinkCases extends DebeziumPipelineBase {
 
   /** Writes and commits one event of the key 1 for each of {@code columnNames}. */
   private void writeEvents(String... columnNames) throws Exception {
-    String event = "{\"op\": \"u\", \"after\": {\"id\": 1, \"%s\": \"a\"}}";
     try (var producer = createProducer()) {
       for (String columnName : columnNames) {
-        producer
-            .send(new ProducerRecord<>(getTopic(), "{\"id\": 1}", event.formatted(columnName)))
-            .get();
+        String event =
+            "{\"op\": \"u\", \"after\": {\"id\": 1, \"%s\": \"a\"}}".formatted(columnName);
+        producer.send(new ProducerRecord<>(getTopic(), "{\"id\": 1}", event)).get();
       }
     }
     commitOffset(columnNames.length);
