@@ -43,6 +43,14 @@
 | [connectors-3](connectors-3.md) | E | fixed | the fault case `restart-after-dropped-partition` |
 | [connectors-4](connectors-4.md) | C | fixed | RocksDbConnectorTest.keepsDamagedWatermarkAcrossCheckpointOfPreviousRelease, fault case upgrade-damaged-rocksdb |
 | [connectors-5](connectors-5.md) | C | fixed | ServerEventVerdictTest.restoresToastValueOfRowWhoseKeyIsNoUtf8 |
+| [copies-1](copies-1.md) | C | open, no fix tried | the fault case `filtered-alias` (expected to fail) |
+| [copies-2](copies-2.md) | C | open, no fix tried | the fault case `rejected-last-write` (expected to fail) |
+| [copies-3](copies-3.md) | B | open, no fix tried | the fault case `timestamp-as-text` (expected to fail) |
+| [copies-4](copies-4.md) | B | open, no fix tried | the fault case `json-timestamp` (expected to fail) |
+| [copies-5](copies-5.md) | B | open, no fix tried | the fault case `default-of-omitted-member` (expected to fail) |
+| [copies-6](copies-6.md) | A | open, no fix tried | the fault case `malformed-scaled-element` (expected to fail) |
+| [copies-7](copies-7.md) | E | open, no fix tried | the fault case `shard-field-of-source` (expected to fail) |
+| [copies-8](copies-8.md) | D | open, no fix tried | the fault case `named-alias-filter` (expected to fail) |
 | [core-1](core-1.md) | A | fixed | RetainedScopeTest.confirmsARecordThatReturnsAfterItsDeleteLeftTheHistory |
 | [core-2](core-2.md) | A | fixed | TtlTest.matchesAlthoughMostRecordsArePurged |
 | [core-3](core-3.md) | A | fixed | RepairProofTest.followsASecondSkippedWriteAndOutlastsAnOutdatedRepair |
@@ -69,16 +77,16 @@
 | [core-24](core-24.md) | E | fixed | GapFloodTest.groupsASkippedRunOfASelectiveView |
 | [engines-1](engines-1.md) | B | fixed | SharedCopyVerdictTest.reportsLagAfterRestoreToBeforeMove |
 | [engines-2](engines-2.md) | B | fixed | SharedCopyVerdictTest.reportsLagOfKeyThatReturnsToFormerPartition |
-| [engines-3](engines-3.md) | A | open, fixed unless the copy agent starts without a checkpoint of the damage while that node is down | ReplicaMergerTest.keepsDamageOfAbsentReplicaUntilRewrite, ReplicaMergerTest.keepsDamageOfAbsentReplicaWithoutCheckpoint |
+| [engines-3](engines-3.md) | A | fixed | ReplicaMergerTest.keepsDamageOfAbsentReplicaUntilRewrite, ReplicaTest.reportsUnreadReplicaOnlyIfItHadFiles, RepairProofTest.keepsAKeyUntilItIsRewrittenOrEveryReplicaIsRead, FindingPlannerTest.closesNoOrphanByPositionWhileAReplicaIsUnread |
 | [engines-4](engines-4.md) | A | fixed | PlacementTest.keepsRecordInShardOfItsFindingUntilDeleteIsApplied |
-| [engines-5](engines-5.md) | C | open, no fix tried | the fault case `lagging-move-after-retention` (expected to fail) |
+| [engines-5](engines-5.md) | C | open, fixed if the source agent saw both versions expire, over 10 s apart | CrossShardDeletesTest.ordersVersionsThatHaveLeftBothHistories, CrossShardDeletesTest.ordersVersionsThatExpiredUnobserved (expected to fail) |
 | [engines-6](engines-6.md) | A | fixed | OverwriteTrackerTest.revokesOverwriteThatNewHistoryLacks |
 | [engines-7](engines-7.md) | A | fixed | SharedCopyVerdictTest.findsSkippedReturnWithFormerContent |
 | [engines-8](engines-8.md) | B | fixed | KafkaPipelineTest.blamesNoReplicaForTrimmedSegment |
 | [engines-9](engines-9.md) | B | open, the false finding is fixed, but the key is undecidable until it is written in full | DebeziumTopicCases.completesPlaceholderFromAnotherPartition, PlacementTest.showsOnlyUnexplainedRecordToLaterUndecodableVersion |
-| [engines-10](engines-10.md) | B | open, no fix tried | the fault case `truncate-after-move` (expected to fail) |
-| [engines-11](engines-11.md) | E | open, no fix tried | the fault case `sample-after-move` (expected to fail) |
-| [engines-12](engines-12.md) | A | open, fixed except in the first round after the delete | SharedCopyVerdictTest.verifiesNoPendingDeleteInOtherPartition |
+| [engines-10](engines-10.md) | B | fixed | CrossShardDeletesTest.datesNoTruncationByTheRecordThatTakesItsPosition |
+| [engines-11](engines-11.md) | E | fixed | ProjectionSamplerTest.omitsOnlyRecordsWithLaterEntryInOtherShard |
+| [engines-12](engines-12.md) | A | fixed | SharedCopyVerdictTest.verifiesNoPendingDeleteInOtherPartition, MovedKeyTest.verifiesNoDeleteThatArrivesBetweenReadAndRound |
 | [indexes-1](indexes-1.md) | B | fixed | IndexChangeTest.readsShrunkIndexWhoseDocumentsShareSequenceNumbers |
 | [indexes-2](indexes-2.md) | B | fixed | RefreshTest.claimsNoUnlistedWriteThatNestedObjectsOutnumber |
 | [indexes-3](indexes-3.md) | A | fixed | MappingTest.judgesLengthByLimitAtTimeOfWrite |
@@ -105,6 +113,13 @@
 | [indexes-24](indexes-24.md) | E | fixed | RecoveryTest.readsMoreLiveWalFilesThanItKeepsDeletedOnes |
 | [indexes-25](indexes-25.md) | A | fixed | ExternalWatermarkCopyTest.restoresReleasedWatermarkIfCheckpointHasOne |
 | [indexes-26](indexes-26.md) | A | fixed | ReplicaTest.findsSecondDamageInFileWhoseFirstIsExplained |
+| [journeys-1](journeys-1.md) | D | open, no fix tried | the fault case `trailing-key-after-restart` (expected to fail) |
+| [journeys-2](journeys-2.md) | C | open, no fix tried | the fault case `corrupted-hot-key` (expected to fail) |
+| [journeys-3](journeys-3.md) | E | open, no fix tried | the fault case `export-of-rewritten-keys` (expected to fail) |
+| [journeys-4](journeys-4.md) | A | open, no fix tried | the fault case `stale-record-after-move` (expected to fail) |
+| [journeys-5](journeys-5.md) | E | open, no fix tried | the fault case `skipped-run-with-hot-key` (expected to fail) |
+| [journeys-6](journeys-6.md) | C | open, no fix tried | the fault case `corrupted-hot-key-after-move` (expected to fail) |
+| [journeys-7](journeys-7.md) | C | open, no fix tried | the fault case `lost-hot-key-without-watermark` (expected to fail) |
 | [kafka-1](kafka-1.md) | A | fixed | SharedCopyVerdictTest.judgesTrimmedKeysInTheirOwnPartition |
 | [kafka-2](kafka-2.md) | A | fixed | ReplicatedTopicCases.leavesLeaderThatHasLostController |
 | [kafka-3](kafka-1.md) | B | fixed | SharedCopyVerdictTest.judgesTrimmedKeysInTheirOwnPartition |
@@ -133,14 +148,21 @@
 | [load-3](load-3.md) | E | fixed | RestoredRunTest, FindingPlannerTest.trustsNoGroupThatGrewFromAnOldDisk |
 | [load-4](record-11.md) | C | fixed | OrphanAdoptionTest.adoptsARangeFromTheBackupOfAnotherStoreWithoutItsPositions |
 | [load-5](load-5.md) | E | fixed | OperatorRequestTest.listsConcurrentNotesOldestFirst |
-| [logs-1](logs-1.md) | B | open, no fix tried | the fault case `insert-after-truncation` (expected to fail) |
-| [logs-2](logs-2.md) | B | open, no fix tried | the fault case `election-loses-tombstones` (expected to fail) |
-| [logs-3](logs-3.md) | C | open, no fix tried | the fault case `lag-after-truncation` (expected to fail) |
-| [logs-4](logs-4.md) | B | open, no fix tried | the fault case `moved-delete-busy-partition` (expected to fail) |
-| [moves-1](moves-1.md) | B | open, no fix tried | the fault case `both-moves-in-backlog` (expected to fail) |
+| [logs-1](logs-1.md) | B | fixed | SharedPositionTest.confirmsNoPendingInsertWithoutWatermark |
+| [logs-2](logs-2.md) | B | fixed | UnnoticedTruncationTest.takesNewEntriesAtThePositionsOfDroppedDeletesForLag |
+| [logs-3](logs-3.md) | C | fixed | SharedPositionTest.measuresLagFromInsertAfterAppliedTruncation |
+| [logs-4](logs-4.md) | B | fixed | CrossShardDeletesTest.keepsTheDeleteOfAVersionWhoseShardHasLaterWrites |
+| [migrations-1](migrations-1.md) | C | open, no fix tried | the fault case `upgraded-range` (expected to fail) |
+| [migrations-2](migrations-2.md) | B | open, no fix tried | the fault case `earlier-rename` (expected to fail) |
+| [migrations-3](migrations-3.md) | C | open, no fix tried | the fault case `reloaded-user` (expected to fail) |
+| [migrations-4](migrations-4.md) | A | fixed | ConfigWatcherTest.delaysHalfWrittenStore |
+| [migrations-5](migrations-5.md) | A | open, no fix tried | the fault case `loss-after-upgrade` (expected to fail) |
+| [migrations-6](migrations-6.md) | E | fixed | BackupCommandsTest.archivesTheBackupThatAMonitorOfAnEarlierReleaseReplaces |
+| [migrations-7](migrations-7.md) | E | fixed | the fault case `release-version` |
+| [moves-1](moves-1.md) | B | fixed | MovedKeyTest.reportsLagIfMoveAndReturnAreInBacklog |
 | [moves-2](moves-2.md) | E | fixed | UnwitnessedEntryTest.confirmsANoteThatHalfOfTheWitnessesKnowOf |
-| [moves-3](moves-3.md) | A | open, no fix tried | the fault case `two-pending-deletes` (expected to fail) |
-| [moves-4](moves-4.md) | A | open, no fix tried | the fault case `restore-before-return` (expected to fail) |
+| [moves-3](moves-3.md) | A | fixed | MovedKeyTest.verifiesNoPendingDeleteThatAnotherEntryFollows |
+| [moves-4](moves-4.md) | A | fixed | MovedKeyTest.verifiesNoMoveAfterRestoreToBeforeReturn |
 | [moves-5](moves-5.md) | A | fixed | PlacementTest.keepsRecordInShardOfSkippedDeleteUntilLaterInsertIsApplied |
 | [moves-6](moves-6.md) | A | fixed | the fault cases `move-with-monitors` and `move-with-monitors-down` |
 | [moves-7](moves-7.md) | C | open, two fixes were rejected by analysis because they bring K16 back; none was implemented | UnwitnessedEntryTest.opensAFindingIfAMonitorStoresEntriesButNoAnnouncement (expected to fail) |
@@ -236,12 +258,12 @@
 | [recorded-7](recorded-7.md) | C | fixed | FindingAdoptionTest.adoptsABackupOfAnotherProjection |
 | [regressions-1](regressions-1.md) | C | fixed | UnloggedChangeCheckTest; the fault cases `loss-after-ddl` and `repair-after-ddl`, with their variants `-wrong-row` |
 | [regressions-2](regressions-2.md) | C | fixed | LagOnsetTest.takesNewOnsetForLagThatBeganDuringDowntime |
-| [renames-1](renames-1.md) | B | open, no fix tried | the fault case `added-field` (expected to fail) |
-| [renames-2](renames-2.md) | B | open, no fix tried | the fault case `renamed-added-column` (expected to fail) |
-| [renames-3](renames-3.md) | B | open, no fix tried | the fault case `replaced-optional-column` (expected to fail) |
-| [renames-4](renames-4.md) | B | open, no fix tried | the fault case `renamed-whole-row` (expected to fail) |
-| [renames-5](renames-5.md) | E | open, no fix tried | the fault case `rename-expression` (expected to fail) |
-| [renames-6](renames-6.md) | E | open, no fix tried | the fault case `rewritten-rows` (expected to fail) |
+| [renames-1](renames-1.md) | B | fixed | PathTest.readsAbsentColumnAsNullOnlyBetweenTables |
+| [renames-2](renames-2.md) | B | fixed | RenameDetectorTest.findsRenameOfAddedColumn |
+| [renames-3](renames-3.md) | B | fixed | ReportedSinkCases.namesDroppedColumnOfOptionalField |
+| [renames-4](renames-4.md) | B | fixed | ReportedSinkCases.statesRenameExpressionForWholeRows |
+| [renames-5](renames-5.md) | E | fixed | PathTest.statesRenameExpressionThatAcceptsEventWithNeitherName |
+| [renames-6](renames-6.md) | E | fixed | ReportedSinkCases.auditsNewNameOnlyWhileNoRowAtWatermarkPredatesRename |
 | [review-1](review-1.md) | B | fixed | ValueEqualityTest.restoresOnlyDecimalThatExpressionSelects |
 | [review-2](review-1.md) | E | fixed | ValueEqualityTest.restoresOnlyDecimalThatExpressionSelects |
 | [review-3](review-3.md) | C | fixed | RecordExplainerTest.appliesKeyOfReleasedAgentToAllShards |
@@ -250,12 +272,12 @@
 | [scrubs-3](scrubs-3.md) | B | fixed | MappingTest.acceptsNestedValueThatWasIndexedBeforeIgnoreAboveWasLowered |
 | [scrubs-4](scrubs-4.md) | C | fixed | ReplicaMergerTest.keepsRestoredDamageOnlyUntilReplicaIsReplaced |
 | [scrubs-5](scrubs-5.md) | D | fixed | PageCacheTest.doesNotContinueReadaheadOfAnotherReader |
-| [slots-1](slots-1.md) | A | open, no fix tried | the fault case `promotion-during-long-write` (expected to fail) |
-| [slots-2](slots-2.md) | B | open, no fix tried | the fault case `backfilled-column` (expected to fail) |
-| [slots-3](slots-3.md) | B | open, no fix tried | the fault case `readded-column` (expected to fail) |
-| [slots-4](slots-4.md) | E | open, no fix tried | the fault case `retyped-column` (expected to fail) |
-| [slots-5](slots-5.md) | C | open, no fix tried | the fault case `crash-after-publication-switch` (expected to fail) |
-| [slots-6](slots-6.md) | E | open, no fix tried | the fault case `crash-after-rewrite` (expected to fail) |
+| [slots-1](slots-1.md) | A | fixed | HostSelectionTest.endsSessionWhenFormerPrimaryTakesWrite, HostSelectionTest.waitsForWritablePrimaryThatRestartsAfterPromotion |
+| [slots-2](slots-2.md) | B | fixed | UnloggedChangesTest.recordsPositionOfAddedColumnWithUnknownEarlierValues |
+| [slots-3](slots-3.md) | B | fixed | UnloggedChangesTest.recordsPositionOfAddedColumnWithUnknownEarlierValues |
+| [slots-4](slots-4.md) | E | fixed | RewriteTest.keepsHistoryThroughNewScaleOfColumnThatNoViewReads |
+| [slots-5](slots-5.md) | C | fixed | SlotCleanupTest.continuesHistoryWhenAddedTableNeedsAnotherPublication, ContinuousHistoryTest.writesRequestedCheckpointOfNewTokenAtSamePosition |
+| [slots-6](slots-6.md) | E | fixed | SlotCleanupTest.requestsCheckpointsUntilOneHasNewInitialValue |
 | [stores-1](stores-1.md) | A | fixed | HostSelectionTest.leavesFormerPrimaryAndNeverReturns |
 | [stores-2](stores-1.md) | A | fixed | HostSelectionTest.leavesFormerPrimaryAndNeverReturns |
 | [stores-3](stores-3.md) | B | fixed | HostSelectionTest.discardsSubscriptionWatermarkOfLostWal |
@@ -283,7 +305,7 @@
 | [K1](kafka-1.md) | A | fixed | SharedCopyVerdictTest.judgesTrimmedKeysInTheirOwnPartition |
 | [K2](K2.md) | A | fixed | AmbiguousLagTest.takesAKeyForUndecidableWhoseSupersededTombstoneWasRemoved |
 | [K3](K3.md) | A | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
-| [K4](K4.md) | A | open, fixed for the status of a record that is older than `gap_timeout` | UnclaimedCopyTest.callsASkipOverdueThatNoLaterWritePasses, IndistinguishableHistoriesTest.explainsNoLostRecordAsLateWithANewGapTable (expected to fail) |
+| [K4](K4.md) | A | fixed | UnclaimedCopyTest.callsASkipOverdueThatNoLaterWritePasses, ExplainTest.explainsNoLostRecordAsLateWithANewGapTable |
 | [K5](K5.md) | A | fixed | UnclaimedCopyTest.callsASkipOverdueThatNoLaterWritePasses |
 | [K6](K6.md) | A | impossible to fix | UnloggedChangeTest.reflectsATrailingWriteWithoutWalBeforeItsFlush |
 | [K7](K7.md) | A | fixed | RecoveryTest.readsWalBehindDamageThatResemblesItsEnd |
@@ -303,14 +325,14 @@
 | [K21](K21.md) | B | open, no fix found that keeps prompt findings for ordinary damage | IndistinguishableHistoriesTest.confirmsNoReplayOfAVersionFromBeforeTheHistory (expected to fail) |
 | [K22](K22.md) | B | impossible to fix | UnclaimedCopyTest.infersNoProgressFromTheRepairOfDamagedRecords; SimulationTest.infersNoWatermarkAheadOfWorkers and infersNoWatermarkFromBacklogThatIsCopiedByHand (expected to fail) |
 | [K23](K23.md) | B | open, the search by timestamp no longer gives up, but a batch without a follower or a new timestamp stays hidden | ReplicatedTopicCases.findsHiddenBatchWithoutFollowerOrNewTimestamp, ReplicatedTopicCases.findsHiddenBatchAfterClockStep |
-| [K24](K24.md) | B | open, fixed only while the old partition is idle (logs-4), and one source agent follows both | CrossShardDeletesTest.keepsTheDeleteOfAVersionThatAnotherAgentFollows, CrossShardDeletesTest.keepsOnlyTheDeleteOfAnEarlierLiveVersion |
+| [K24](K24.md) | B | open, fixed only if one source agent follows both partitions | CrossShardDeletesTest.keepsTheDeleteOfAVersionThatAnotherAgentFollows, CrossShardDeletesTest.keepsOnlyTheDeleteOfAnEarlierLiveVersion |
 | [K25](K25.md) | B | open, impossible only if no agent saw the order of the writes; within `KeyHolder.TOLERANCE_MILLIS` that order is unused, and no fix was tried | ProducerClockTest.overwritesEarlierVersionDespiteSlowProducerClock (expected to fail) |
 | [K26](K26.md) | B | fixed | RocksDbConnectorTest.takesNoStoredPositionAsProofOfEarlierWrites |
 | [K27](K27.md) | B | impossible to fix | IndistinguishableHistoriesTest.confirmsNoEntryThatAWorkerStillHolds (expected to fail) |
 | [K28](K28.md) | B | impossible to fix | IndistinguishableHistoriesTest.confirmsNoLateVersionOfARowThatChangedBackBeforeTheSnapshot (expected to fail) |
 | [K29](K29.md) | B | open, impossible only for a shard that was never idle; remembering repeated `watermark_ahead_of_source` was not tried | IndistinguishableHistoriesTest.confirmsNoEntryAtAnUndeclaredNextToReadCursor (expected to fail) |
-| [K30](K30.md) | B | open, fixed unless the election drops only deletes (logs-2) | UnnoticedTruncationTest.takesNewEntriesBelowTheOldWatermarkForLag |
-| [K31](K31.md) | B | open, narrowed twice; no statistic tells the remaining case from a searchable delete | RefreshTest.claimsNoUnlistedWriteThatFollowsRefreshWithinOneRound |
+| [K30](K30.md) | B | fixed | UnnoticedTruncationTest.takesNewEntriesBelowTheOldWatermarkForLag |
+| [K31](K31.md) | B | fixed | RefreshTest.claimsNoUnlistedWriteThatFollowsRefreshWithinOneRound |
 | [K32](K32.md) | B | not a bug | none |
 | [K33](K33.md) | B | open, fixed for a Kafka batch that another replica serves; the rest for Lucene is impossible to fix | DamagedSegmentTest.namesNoDocumentByTheFooterChecksumAlone, KafkaLogFilesTest.namesNoIntactRecordWithoutAnotherReplica, KafkaPipelineTest.namesNoIntactRecordWhenSeveralFlipsImitateOne |
 | [K34](K34.md) | B | impossible to fix | FindingPlannerTest.isNotMissingForAFindingThatOnlyLagOpened |
@@ -337,7 +359,9 @@
 | [K55](operator-7.md) | D | fixed | StorageRepairTest.appendsAgainAfterTheEndOfAFileIsDamaged |
 | [K56](K56.md) | D | fixed | DeadConnectionTest.electsALeaderAfterTheConnectionsOfBothVotersWentSilent |
 | [K57](K57.md) | D | fixed | FatalErrorHandlerTest.stopsAProcessWhoseHeapStaysExhausted |
-| [K58](K58.md) | D | open, a run of 23 minutes could not tell slow growth from warm-up |  |
+| [takeover-1](takeover-1.md) | A | fixed | CompactedLogTest.keepsRemovedTombstoneUndecidableAcrossFailover |
+| [logs-5](logs-5.md) | B | fixed | SharedPositionTest.confirmsNoPendingInsertOfTruncatedKeyUnderStoredWatermark |
+| [K58](K58.md) | D | fixed | KeyIndexTest.freesReplacedNamesWithoutGarbageCollection |
 | [K59](K59.md) | D | open, no fix is known with the documented privileges | ServerSafetyTest.keepsSharedBuffersWhileReadingToastValues |
 | [K60](postgresql-9.md) | D | fixed | SlotCleanupTest.dropsOwnSlotOfFormerTableNameButNotThatOfAnotherCluster |
 | [K61](K61.md) | D | open, no fix tried | PacedReadTest.keepsTheBudgetWhileTheSlotRetainsWal |
@@ -410,3 +434,4 @@
 | [simulation-9](simulation-9.md) | C | open, no fix tried | SimulationTest.countsKeysOfRestoredGroupInNewHistory (expected to fail) |
 | [clock-1](clock-1.md) | E | fixed | VerdictTest.keepsDateOfEvidenceWhenAgentsClockStepsForward; for a monitor's clock only `node-faults.yaml` |
 | [operations-8](operations-8.md) | C | fixed | RepairScriptTest.resendsToastValues |
+| [scale-1](scale-1.md) | C | open, measured; the cause is not known, and no fix was tried | `ledgerfield.yaml`; no expected failure, since it depends on CPU and disk time |
