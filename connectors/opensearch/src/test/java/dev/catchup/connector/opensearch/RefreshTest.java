@@ -137,6 +137,60 @@ class RefreshTest extends IndexTestBase {
   }
 
   @Test
+  void claimsRefreshedWriteThatAliasFilterExcludes() throws Exception {
+    index = cluster.createIndex("{\"settings\": {\"refresh_interval\": -1}}");
+    sendRequest("PUT", "/_doc/1?refresh", "{\"a\": 1}");
+    sendRequest("PUT", "/_alias/tenant", "{\"filter\": {\"term\": {\"a\": 1}}}");
+    CopyFollower follower = followIndex("tenant", Map.of());
+    sendRequest("PUT", "/_doc/2", "{\"a\": 1}");
+    sendRequest("PUT", "/_doc/3", "{\"a\": 2}");
+
+    assertClaimedOnlyAfterRefresh(follower, 2);
+  }
+
+  /** The rejected write takes a sequence number, but causes no sync of the translog. */
+  @Test
+  void claimsWritesBeforeRejectedWrite() throws Exception {
+    index =
+        cluster.createIndex(
+            """
+            {"settings": {"refresh_interval": -1},
+             "mappings": {"properties": {"a": {"type": "keyword"}}}}
+            """);
+    CopyFollower follower = followIndex(index, Map.of());
+    sendRequest("PUT", "/_doc/1", "{}");
+    String request = "{\"index\": {}}\n{\"a\": \"" + "x".repeat(40_000) + "\"}\n";
+    assertThat(sendRequest("POST", "/_bulk", request).path("errors").asBoolean()).isTrue();
+
+    assertClaimedOnlyAfterRefresh(follower, 1);
+  }
+
+  @Test
+  void claimsWritesBeforeTranslogIsSynced() throws Exception {
+    index =
+        cluster.createIndex(
+            """
+            {"settings": {"refresh_interval": -1,
+              "translog": {"durability": "async", "sync_interval": "1h"}}}
+            """);
+    CopyFollower follower = followIndex(index, Map.of());
+    sendRequest("PUT", "/_doc/1", "{}");
+
+    assertClaimedOnlyAfterRefresh(follower, 1);
+  }
+
+  private void assertClaimedOnlyAfterRefresh(CopyFollower follower, int rowCount) throws Exception {
+    long writeNanos = System.nanoTime();
+    follower.readChanges();
+    assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isFalse();
+
+    sendRequest("POST", "/_refresh", "");
+    follower.readUntil(
+        () -> assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue());
+    assertThat(follower.getSink().getRows(0)).hasSize(rowCount);
+  }
+
+  @Test
   void waitsForRefreshUnderClusterDefaultInterval() throws Exception {
     cluster.updateSetting(DEFAULT_INTERVAL, "\"1h\"");
     index = cluster.createIndex("{\"settings\": {\"number_of_shards\": 2}}");

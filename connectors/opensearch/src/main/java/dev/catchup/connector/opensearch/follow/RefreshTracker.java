@@ -19,6 +19,9 @@ final class RefreshTracker {
   /** The first sample with the present commit and operations whose segments lacked nothing. */
   private @Nullable Sample stableSample;
 
+  /** The first sample with the present highest sequence number. */
+  private @Nullable Sample idleSample;
+
   /** The oldest sample that waits for a later refresh. */
   private @Nullable Sample pendingSample;
 
@@ -35,12 +38,25 @@ final class RefreshTracker {
   }
 
   /**
+   * Returns whether every complete operation of {@code sample} has left the indexing buffer. The
+   * local checkpoint advances only with a sync of the translog, so an idle replica need not reach
+   * it. An operation that is still in progress is unacknowledged, so no watermark covers it.
+   */
+  boolean isDrained(Sample sample) {
+    return sample.stats().isDrained()
+        || (sample.stats().isBufferEmpty()
+            && idleSample != null
+            && idleSample.stats().maxSeqNo() == sample.stats().maxSeqNo()
+            && sample.nanos() - idleSample.nanos() >= STABLE_NANOS);
+  }
+
+  /**
    * Returns whether the last read saw every operation of a drained {@code sample}. No API lists a
    * segment while a flush or a refresh writes it, and merges and nested objects inflate the counts
    * of the others. So the last operations themselves must be accounted for.
    *
    * @param documents counted between {@code sample} and that read
-   * @param highestSeqNo the highest sequence number that a read has returned
+   * @param highestSeqNo the highest sequence number that was searchable at that read
    */
   boolean confirmSample(Sample sample, UncommittedDocuments documents, long highestSeqNo) {
     ReplicaStats stats = sample.stats();
@@ -67,10 +83,13 @@ final class RefreshTracker {
    * Adds a sample from before the last read.
    *
    * @param isSearchable whether that read is known to have seen all of its operations
-   * @param highestSeqNo the highest sequence number that a read has returned
+   * @param highestSeqNo the highest sequence number that was searchable at that read
    */
   void addSample(Sample sample, boolean isSearchable, long highestSeqNo) {
     recordStats(sample.stats());
+    if (idleSample == null || idleSample.stats().maxSeqNo() != sample.stats().maxSeqNo()) {
+      idleSample = sample;
+    }
     // An operation that began after a sample is shown only by a refresh that began after it.
     if (isSearchable || highestSeqNo > sample.stats().maxSeqNo()) {
       searchableSample = sample;

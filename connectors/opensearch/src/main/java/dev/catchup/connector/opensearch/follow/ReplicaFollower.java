@@ -49,6 +49,9 @@ final class ReplicaFollower {
   /** No document at or below it can still appear. */
   private long settledSeqNo = -1;
 
+  /** The newest document that was searchable before this round's read, regardless of filters. */
+  private volatile long unfilteredSeqNo = -1;
+
   private long primaryTerm = -1;
 
   /** Creates a follower that passes the ID of each changed row to {@code changeListener}. */
@@ -76,6 +79,15 @@ final class ReplicaFollower {
 
   long getHighestSeqNo() {
     return highestSeqNo;
+  }
+
+  void setUnfilteredSeqNo(long seqNo) {
+    unfilteredSeqNo = seqNo;
+  }
+
+  /** Like {@link #getHighestSeqNo}, including the documents that the filters exclude. */
+  long getHighestSearchableSeqNo() {
+    return Math.max(highestSeqNo, unfilteredSeqNo);
   }
 
   boolean isRetired() {

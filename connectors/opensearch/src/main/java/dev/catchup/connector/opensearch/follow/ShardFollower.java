@@ -239,16 +239,18 @@ final class ShardFollower {
             .filter(replica -> stats.isSuccessorOf(replica.getStats()))
             .findFirst()
             .orElse(null);
-    long primaryTerm =
-        snapshots.fetchLastPrimaryTerm(
+    SnapshotFactory.Operation lastOperation =
+        snapshots.fetchLastOperation(
             stats.replica(), previous == null ? 0 : previous.getTable().getLastSeqNo());
-    if (previous == null || !previous.acceptPrimaryTerm(primaryTerm)) {
+    if (previous == null || !previous.acceptPrimaryTerm(lastOperation.primaryTerm())) {
       hasNewReplica = true;
     } else if (!previous.isRetired()) {
+      previous.setUnfilteredSeqNo(lastOperation.seqNo());
       return previous;
     }
     ReplicaFollower follower = new ReplicaFollower(stats, emitter, merger::markChanged);
-    follower.acceptPrimaryTerm(primaryTerm);
+    follower.acceptPrimaryTerm(lastOperation.primaryTerm());
+    follower.setUnfilteredSeqNo(lastOperation.seqNo());
     return follower;
   }
 
@@ -257,9 +259,10 @@ final class ShardFollower {
     RefreshTracker tracker = replica.getRefreshTracker();
     boolean copiesSegments =
         state.getSettings().hasSegmentReplication() && !stats.replica().isPrimary();
+    var sample = new RefreshTracker.Sample(state.getStartNanos(), stats);
     boolean isUnchanged = tracker.isUnchanged(stats);
     Optional<UncommittedDocuments> searchedDocuments =
-        copiesSegments || isUnchanged || !stats.isDrained()
+        copiesSegments || isUnchanged || !tracker.isDrained(sample)
             ? Optional.empty()
             : state.getSegments().findSearchedDocuments(stats);
     if (state.getSettings().hasAliasFilter()) {
@@ -277,21 +280,20 @@ final class ShardFollower {
           primary.getTable().getSummary().equals(replica.getTable().getSummary()),
           replica.getHighestSeqNo());
     } else {
-      var sample = new RefreshTracker.Sample(state.getStartNanos(), stats);
       boolean isSearchable =
           isUnchanged
               || (searchedDocuments.isPresent()
                   && tracker.confirmSample(
-                      sample, searchedDocuments.get(), replica.getHighestSeqNo())
+                      sample, searchedDocuments.get(), replica.getHighestSearchableSeqNo())
                   && confirmLastOperation(replica, stats));
-      tracker.addSample(sample, isSearchable, replica.getHighestSeqNo());
+      tracker.addSample(sample, isSearchable, replica.getHighestSearchableSeqNo());
     }
   }
 
   /** Other deleted documents can pass for the tombstone of an operation that no search returns. */
   private boolean confirmLastOperation(ReplicaFollower replica, ReplicaStats stats)
       throws IOException {
-    if (replica.getHighestSeqNo() >= stats.maxSeqNo() || stats.uncommittedCount() <= 0) {
+    if (replica.getHighestSearchableSeqNo() >= stats.maxSeqNo() || stats.uncommittedCount() <= 0) {
       return true;
     }
     if (snapshots.lacksOperationsFrom(stats.replica(), stats.maxSeqNo())) {

@@ -16,6 +16,9 @@ import tools.jackson.databind.JsonNode;
  * deleted before the next is created, so that none accumulate. Thread-safe.
  */
 public final class SnapshotFactory implements AutoCloseable {
+  /** The operation that wrote a document. */
+  public record Operation(long seqNo, long primaryTerm) {}
+
   private final RestClient client;
   private final int maxSearchCount;
   private final Semaphore searchPermits;
@@ -45,11 +48,12 @@ public final class SnapshotFactory implements AutoCloseable {
   }
 
   /**
-   * Returns the primary term of the newest searchable document, or 1 if there is none.
+   * Returns the operation of the newest searchable document, regardless of filters. If there is
+   * none, its sequence number is -1 and its primary term 1.
    *
    * @param expectedMinSeqNo makes the search cheap if that document is not below it
    */
-  public long fetchLastPrimaryTerm(Replica replica, long expectedMinSeqNo) throws IOException {
+  public Operation fetchLastOperation(Replica replica, long expectedMinSeqNo) throws IOException {
     String path = formatSearchPath(replica);
     String request =
         """
@@ -61,9 +65,10 @@ public final class SnapshotFactory implements AutoCloseable {
     JsonNode hits =
         PointInTime.sendWithPermit(client, searchPermits, path, request).requiredAt("/hits/hits");
     if (hits.isEmpty()) {
-      return expectedMinSeqNo > 0 ? fetchLastPrimaryTerm(replica, 0) : 1;
+      return expectedMinSeqNo > 0 ? fetchLastOperation(replica, 0) : new Operation(-1, 1);
     }
-    return hits.requiredAt("/0/_primary_term").asLong();
+    return new Operation(
+        hits.requiredAt("/0/_seq_no").asLong(), hits.requiredAt("/0/_primary_term").asLong());
   }
 
   /**
