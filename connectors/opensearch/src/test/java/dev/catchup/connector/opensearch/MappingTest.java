@@ -336,6 +336,17 @@ class MappingTest extends IndexTestBase {
     assertMismatch(Map.of("shard_field", "partition"), "shard_field is partition");
   }
 
+  @Test
+  @ExpectedToFail(value = "copies-7", withExceptions = AssertionError.class)
+  void matchesSourceDocumentThatHasShardField() throws Exception {
+    index = createIndex("{}");
+    String json = "{\"v\": 1, \"shard\": 0}";
+    sendRequest("PUT", "/_doc/1?refresh", json);
+
+    assertThat(readRows(followIndex(index, Map.of("shard_field", "shard"))))
+        .containsExactly(createRow("1", json));
+  }
+
   /** As a pattern, the name would match more fields than a query may have clauses. */
   @Test
   void neverSendsFieldNameAsPattern() throws Exception {
