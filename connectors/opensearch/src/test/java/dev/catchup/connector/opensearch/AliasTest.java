@@ -67,6 +67,40 @@ class AliasTest extends IndexTestBase {
   }
 
   @Test
+  void ignoresNamesOfFilterQueries() throws Exception {
+    index = cluster.createIndex("{\"mappings\": {\"dynamic\": false}}");
+    String json = "{\"tags\": [\"a\", \"bb\"]}";
+    sendRequest("PUT", "/_doc/before", "{\"tags\": \"a\"}");
+    sendRequest("PUT", "/_mapping", "{\"properties\": {\"tags\": {\"type\": \"keyword\"}}}");
+    sendRequest("PUT", "/_doc/after?refresh", json);
+    sendRequest("PUT", "/_alias/named", "{\"filter\": {\"match_all\": {\"_name\": \"tags\"}}}");
+
+    assertThat(readRows(followIndex("named", Map.of())))
+        .hasSize(2)
+        .contains(createRow("after", json))
+        .doesNotContain(createRow("before", "{\"tags\": \"a\"}"));
+  }
+
+  @Test
+  void readsDataStream() throws Exception {
+    index = "test-data-stream";
+    cluster.sendRequest(
+        "PUT",
+        "/_index_template/" + index,
+        "{\"index_patterns\": [\"%s\"], \"data_stream\": {}, \"template\": {%s}}"
+            .formatted(index, "\"settings\": {\"number_of_replicas\": 0}"));
+    String json = "{\"@timestamp\": 1}";
+    try {
+      sendRequest("PUT", "/_create/1?refresh", json);
+
+      assertThat(readRows(followIndex(index, Map.of()))).containsExactly(createRow("1", json));
+    } finally {
+      // The path through which deleteIndex removes a data stream.
+      index = "_data_stream/" + index;
+    }
+  }
+
+  @Test
   void omitsIndexShardsThatSearchRoutingSkips() throws Exception {
     index =
         cluster.createIndex("{\"aliases\": {\"routed\": {\"routing\": \"x\"}}, " + SETTINGS + "}");

@@ -41,6 +41,11 @@ public final class DocumentParser {
         format, new Mapping(response.required(index).required("mappings"), format));
   }
 
+  /** The prefix tells a probe from a named query in the filter of an alias. */
+  public static String formatProbeName(int index) {
+    return "~p" + index;
+  }
+
   /** Returns JSON arrays of the optional clauses whose matches {@link #parseHit} requires. */
   public List<String> getProbeBatches() {
     return probeBatches;
@@ -59,14 +64,21 @@ public final class DocumentParser {
   }
 
   /**
-   * Returns, by path, the longest value of each field whose exists probe a shorter value could
-   * satisfy. If {@code ignore_above} has dropped any value, it has dropped that one.
+   * Returns, by path, the longest value of each field whose exists probe another term could
+   * satisfy: a shorter value, its {@code null_value}, or a term from {@code copy_to}. If {@code
+   * ignore_above} has dropped any value, it has dropped the longest.
    */
   public Map<String, String> listProbedTerms(JsonNode hit) {
     Map<String, String> longestValues = new HashMap<>();
     Set<String> ambiguousPaths = new HashSet<>();
     BiConsumer<String, JsonNode> collector =
         (path, value) -> {
+          if (value.isNull() ? mapping.hasNullValue(path) : mapping.isCopyTarget(path)) {
+            ambiguousPaths.add(path);
+          }
+          if (value.isNull()) {
+            return;
+          }
           // The index holds the original text of a fraction, which parsing has lost.
           String text = value.isFloatingPointNumber() ? "" : value.asString("");
           String longest = longestValues.putIfAbsent(path, text);
@@ -82,6 +94,7 @@ public final class DocumentParser {
             !mapping.hasField(path)
                 || !mapping.hasProbedLengthLimit(mapping.findEnclosingField(path).orElseThrow()));
     longestValues.keySet().retainAll(ambiguousPaths);
+    longestValues.values().removeIf(String::isEmpty);
     return longestValues;
   }
 
@@ -212,6 +225,9 @@ public final class DocumentParser {
     }
 
     void checkValue(String topLevelName, String path, JsonNode value) {
+      if (value.isNull()) {
+        return;
+      }
       format
           .findSearchedField(path)
           .ifPresent(
@@ -243,6 +259,7 @@ public final class DocumentParser {
                 ? field.path()
                 : comparedName);
       } else if ((field.exceedsLengthLimit(value) && !mapping.hasProbedLengthLimit(field))
+          || field.isUnlistedMalformedNumber(value)
           || field.losesFraction(value)) {
         defectiveField = comparedName;
       } else {

@@ -1,6 +1,7 @@
 package dev.catchup.connector.opensearch.document;
 
 import dev.catchup.connector.opensearch.http.RestClient;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,18 +41,31 @@ final class Mapping {
     boolean mayOmitValue(JsonNode value) {
       return isNull(value)
           || exceedsLengthLimit(value)
-          || isMalformedScaledFloat(value)
+          || isUnlistedMalformedNumber(value)
+          || (getType().equals("scaled_float")
+              && value.isString()
+              && !definition.path("coerce").asBoolean(true))
           || (value.isFloatingPointNumber() && definition.has("ignore_above"));
     }
 
-    /** Unlike the other number types, this one lists no malformed value in {@code _ignored}. */
-    private boolean isMalformedScaledFloat(JsonNode value) {
+    /** Unlike the other number types, these two do not list such a value in {@code _ignored}. */
+    boolean isUnlistedMalformedNumber(JsonNode value) {
+      return switch (getType()) {
+        case "scaled_float" -> !isNull(value) && !isFiniteNumber(value);
+        case "unsigned_long" ->
+            value
+                .asDecimalOpt()
+                .filter(number -> number.signum() < 0 || number.compareTo(MAX_UNSIGNED_LONG) > 0)
+                .isPresent();
+        default -> false;
+      };
+    }
+
+    private static boolean isFiniteNumber(JsonNode value) {
       try {
-        return getType().equals("scaled_float")
-            && ((value.isString() && !definition.path("coerce").asBoolean(true))
-                || !Double.isFinite(Double.parseDouble(value.asString(""))));
+        return Double.isFinite(Double.parseDouble(value.asString("")));
       } catch (NumberFormatException _) {
-        return true;
+        return false;
       }
     }
 
@@ -72,6 +86,7 @@ final class Mapping {
     }
   }
 
+  private static final BigDecimal MAX_UNSIGNED_LONG = new BigDecimal("18446744073709551615");
   private static final Set<String> INTEGER_TYPES =
       Set.of("long", "integer", "short", "byte", "unsigned_long");
   private static final Set<String> NUMBER_TYPES =
@@ -117,6 +132,8 @@ final class Mapping {
 
   private final Map<String, MappedField> fieldsByPath = new HashMap<>();
   private final Map<String, List<MappedField>> probedMultiFieldsByPath = new HashMap<>();
+  private final Set<String> copyTargetPaths = new HashSet<>();
+  private final Map<String, String> pathsByProbeName = new HashMap<>();
 
   /** By path, the innermost nested object around each probed field; empty if there is none. */
   private final Map<String, String> nestedPathsByProbe = new HashMap<>();
@@ -131,6 +148,12 @@ final class Mapping {
     this.format = format;
     hasFieldNames = mappings.at("/_field_names/enabled").asBoolean(true);
     addFields("", mappings, "");
+    nestedPathsByProbe.forEach(
+        (path, nestedPath) -> {
+          if (nestedPath.isEmpty()) {
+            pathsByProbeName.put(DocumentParser.formatProbeName(pathsByProbeName.size()), path);
+          }
+        });
     sortProbePaths =
         nestedPathsByProbe.entrySet().stream()
             .filter(probe -> !probe.getValue().isEmpty())
@@ -143,9 +166,8 @@ final class Mapping {
    * written under an earlier mapping, which did not index it.
    */
   List<String> formatProbeBatches() {
-    return nestedPathsByProbe.entrySet().stream()
-        .filter(probe -> probe.getValue().isEmpty())
-        .map(probe -> Map.of("exists", Map.of("field", probe.getKey(), "_name", probe.getKey())))
+    return pathsByProbeName.entrySet().stream()
+        .map(probe -> Map.of("exists", Map.of("field", probe.getValue(), "_name", probe.getKey())))
         .gather(Gatherers.windowFixed(MAX_BATCH_PROBE_COUNT))
         .map(RestClient.JSON::writeValueAsString)
         .toList();
@@ -167,7 +189,8 @@ final class Mapping {
   /** Returns the paths whose probe {@code hit} does not match. */
   Set<String> findUnmatchedPaths(JsonNode hit) {
     Set<String> paths = new HashSet<>(nestedPathsByProbe.keySet());
-    hit.path("matched_queries").forEach(path -> paths.remove(path.asString()));
+    hit.path("matched_queries")
+        .forEach(name -> paths.remove(pathsByProbeName.get(name.asString())));
     for (int i = 0; i < sortProbePaths.size(); i++) {
       if (hit.required("sort").required(i + 1).asLong() >= 0) {
         paths.remove(sortProbePaths.get(i));
@@ -210,6 +233,15 @@ final class Mapping {
         && Set.of("long", "integer", "short", "keyword", "text").contains(field.getType());
   }
 
+  boolean isCopyTarget(String path) {
+    return copyTargetPaths.contains(path);
+  }
+
+  boolean hasNullValue(String path) {
+    MappedField field = fieldsByPath.get(path);
+    return field != null && field.definition().hasNonNull("null_value");
+  }
+
   boolean hasField(String path) {
     return fieldsByPath.containsKey(path);
   }
@@ -225,6 +257,7 @@ final class Mapping {
   private void addFields(String prefix, JsonNode parent, String nestedPath) {
     for (MappedField field : listFields(prefix, parent.path("properties"))) {
       fieldsByPath.put(field.path(), field);
+      field.definition().path("copy_to").forEach(path -> copyTargetPaths.add(path.asString()));
       if (canProbe(field)) {
         nestedPathsByProbe.put(field.path(), nestedPath);
       }

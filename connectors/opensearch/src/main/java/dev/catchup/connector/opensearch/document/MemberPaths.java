@@ -34,13 +34,13 @@ final class MemberPaths {
     return locateMember(object, path, true);
   }
 
-  /** Passes each value within {@code value} that is neither a container nor null, with its path. */
+  /** Passes each value within {@code value} that is not a container, with its path. */
   static void forEachScalar(String path, JsonNode value, BiConsumer<String, JsonNode> consumer) {
     if (value.isArray()) {
       value.forEach(element -> forEachScalar(path, element, consumer));
     } else if (value.isObject()) {
       value.forEachEntry((name, member) -> forEachScalar(path + "." + name, member, consumer));
-    } else if (!value.isNull()) {
+    } else {
       consumer.accept(path, value);
     }
   }

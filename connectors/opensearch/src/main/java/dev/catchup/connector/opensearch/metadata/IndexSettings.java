@@ -62,8 +62,9 @@ public record IndexSettings(
       throw new ConfigurationMismatchException(
           "the option index is %s, which resolves to no open index".formatted(indexOrAlias));
     }
+    // The alias API responds with 404 for a data stream.
     JsonNode aliases =
-        indexes.has(indexOrAlias)
+        indexes.has(indexOrAlias) || isDataStream(indexOrAlias, indexes)
             ? MissingNode.getInstance()
             : client.fetchJson(formatPath(indexOrAlias) + "/_alias");
     List<IndexSettings> settings = new ArrayList<>();
@@ -94,6 +95,11 @@ public record IndexSettings(
         hasDerivedSource,
         maxHitCount,
         maxReplicaCount);
+  }
+
+  private static boolean isDataStream(String name, JsonNode indexes) {
+    return indexes.propertyNames().stream()
+        .allMatch(index -> index.startsWith(DATA_STREAM_PREFIX + name + "-"));
   }
 
   private static IndexSettings createSettings(

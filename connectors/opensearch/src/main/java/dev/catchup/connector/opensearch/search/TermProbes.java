@@ -55,7 +55,7 @@ final class TermProbes {
     Set<String> ids = new HashSet<>();
     List<Object> clauses = new ArrayList<>();
     List<Object> sortKeys = new ArrayList<>(List.of("_doc"));
-    List<Term> clauseTerms = new ArrayList<>();
+    Map<String, Term> termsByName = new HashMap<>();
     List<Term> sortTerms = new ArrayList<>();
     for (Term term : terms) {
       ids.addAll(requireNonNull(unmatchedIdsByTerm.get(term)));
@@ -65,10 +65,10 @@ final class TermProbes {
         sortKeys.add(sortKey.get());
         sortTerms.add(term);
       } else {
-        String name = Integer.toString(clauses.size());
+        String name = DocumentParser.formatProbeName(clauses.size());
         clauses.add(
             Map.of("term", Map.of(term.path(), Map.of("value", term.value(), "_name", name))));
-        clauseTerms.add(term);
+        termsByName.put(name, term);
       }
     }
     String query =
@@ -80,7 +80,10 @@ final class TermProbes {
             .formatted(ids.size(), RestClient.JSON.writeValueAsString(sortKeys));
     for (JsonNode hit : pointInTime.sendSearch(query, request).requiredAt("/hits/hits")) {
       for (JsonNode name : hit.path("matched_queries")) {
-        recordMatch(clauseTerms.get(Integer.parseInt(name.asString())), hit);
+        Term term = termsByName.get(name.asString());
+        if (term != null) {
+          recordMatch(term, hit);
+        }
       }
       for (int i = 0; i < sortTerms.size(); i++) {
         if (hit.required("sort").required(i + 1).asLong() >= 0) {
