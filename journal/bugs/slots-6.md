@@ -1,8 +1,9 @@
 # slots-6: a crash shortly after `ADD COLUMN ... DEFAULT` and a rewrite lost the history
 
 - IDs: slots-6
-- Status: fixed
-- Test: SlotCleanupTest.requestsCheckpointsUntilOneHasNewInitialValue
+- Status: open, fixed unless every source agent is stopped during both statements, or crashes before the requested checkpoint ends
+- Test: SlotCleanupTest.requestsCheckpointsUntilOneHasNewInitialValue, ContinuousHistoryTest.keepsHistoryThroughColumnAddedAndRewrittenWhileAgentsAreStopped (expected to fail)
+- Failing cases: none
 
 Found by a model-run test. A lagging subscriber became `history_unavailable`.
 

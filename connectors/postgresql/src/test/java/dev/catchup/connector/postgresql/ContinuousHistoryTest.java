@@ -7,6 +7,8 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Stops a subscriber, rewrites its rows at the source, and disturbs the auditor or the source. The
@@ -103,6 +105,17 @@ class ContinuousHistoryTest extends PipelineTestBase {
   }
 
   @Test
+  void keepsHistoryThroughColumnAddedWhileAgentsAreStopped() throws Exception {
+    assertLaggingAfterDowntime("ALTER TABLE t ADD c int DEFAULT 5");
+  }
+
+  @Test
+  @ExpectedToFail(value = "slots-6", withExceptions = AssertionError.class)
+  void keepsHistoryThroughColumnAddedAndRewrittenWhileAgentsAreStopped() throws Exception {
+    assertLaggingAfterDowntime("ALTER TABLE t ADD c int DEFAULT 5", "VACUUM FULL t");
+  }
+
+  @Test
   void keepsHistoryOfViewThatDoesNotReadDroppedAndRenamedColumns() throws Exception {
     replicateCommand("ALTER TABLE t ADD c int DEFAULT 1");
     startStoppedSubscriber("-1", "projection: {fields: {a: string}}");
@@ -196,5 +209,25 @@ class ContinuousHistoryTest extends PipelineTestBase {
 
   private static void rewriteRows() throws SQLException {
     primary.executeSql("UPDATE t SET a = clock_timestamp()");
+  }
+
+  /** Runs {@code commands} on both servers while no source agent is running. */
+  private void assertLaggingAfterDowntime(String... commands) throws Exception {
+    startStoppedSubscriber("1GB");
+    SOURCE_AGENTS.forEach(cluster::stopAgent);
+    cluster.waitForStatus(VIEW, "UNKNOWN");
+    primary.executeSql(commands);
+    copy.executeSql(commands);
+    for (String name : SOURCE_AGENTS) {
+      cluster.startAgent(name);
+    }
+
+    JsonNode verdict =
+        cluster.waitForVerdict(
+            VIEW,
+            candidate ->
+                !candidate.path("status").asString().equals("UNKNOWN")
+                    || candidate.path("reason").asString().equals("history_unavailable"));
+    assertThat(verdict.path("status").asString()).as("%s", verdict).isEqualTo("LAGGING");
   }
 }
