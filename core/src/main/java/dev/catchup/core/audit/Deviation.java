@@ -54,6 +54,9 @@ final class Deviation {
   /** Whether an answer has shown that it did. */
   boolean isRemovedFromLog;
 
+  /** The {@code logCheck} of replaced content, until the search for the new content ends. */
+  private LogChecks.@Nullable Check previousLogCheck;
+
   /** {@code validUntil} accounts for the versions through this position; they may be trimmed. */
   private long searchedThrough = Positions.NONE;
 
@@ -104,6 +107,7 @@ final class Deviation {
       validUntil = Positions.NONE;
       searchedThrough = Positions.NONE;
       undecodableUntil = Positions.NONE;
+      previousLogCheck = logCheck == null ? previousLogCheck : logCheck;
       logCheck = null;
       isRemovedFromLog = false;
     }
@@ -168,6 +172,7 @@ final class Deviation {
   }
 
   private void recordMatch(SourceVersion version) {
+    previousLogCheck = null;
     isTrimmedVersion = scope.isTrimmed(version);
     isWrittenVersion = version.isWritten() && !isTrimmedVersion;
     isExpiredMatch =
@@ -190,5 +195,13 @@ final class Deviation {
     if (validUntil == Positions.NONE && isPartial) {
       updateValidUntil(source, projection, Positions.MAX, true);
     }
+    // The new content lacks the same entry. A key that changes in every round would otherwise
+    // never see an answer.
+    if (previousLogCheck != null
+        && undecodableUntil == Positions.NONE
+        && previousLogCheck.isEntryRetained(source.getHistoryFloor())) {
+      logCheck = previousLogCheck;
+    }
+    previousLogCheck = null;
   }
 }

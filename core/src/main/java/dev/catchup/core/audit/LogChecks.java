@@ -19,6 +19,11 @@ public final class LogChecks {
     private Check(long position) {
       this.position = position;
     }
+
+    /** Returns whether the history has the entry, and the log is not known to lack it. */
+    boolean isEntryRetained(long historyFloor) {
+      return position > historyFloor && !isRemoved;
+    }
   }
 
   private static final int MAX_PENDING_COUNT = 1 << 16;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param verifiedPosition each of them has been correct through this position
  * @param accountedPosition the same, but proven since the table was created or restored, and since
  *     its last overflow
+ * @param initialWatermark of the last round whose new keys were initial; not saved
  * @param passedFloor the highest history floor that a round's watermark has reached; not saved
  * @param hasMatched whether a record of the copy has ever matched the source
  * @param anchor an entry of the log to which the positions refer
@@ -27,12 +28,20 @@ record Coverage(
     long watermark,
     long verifiedPosition,
     long accountedPosition,
+    long initialWatermark,
     long passedFloor,
     boolean hasMatched,
     @Nullable StoredRecord anchor) {
   static final Coverage NONE =
       new Coverage(
-          "", Positions.BEFORE_FIRST, Positions.NONE, Positions.NONE, Positions.NONE, false, null);
+          "",
+          Positions.BEFORE_FIRST,
+          Positions.NONE,
+          Positions.NONE,
+          Positions.MAX,
+          Positions.NONE,
+          false,
+          null);
 
   /** Returns whether the copy may be applying entries again that it was verified to hold. */
   boolean isRewoundBy(Progress progress) {
@@ -41,7 +50,14 @@ record Coverage(
 
   Coverage forgetPositions() {
     return new Coverage(
-        historyId, watermark, Positions.NONE, Positions.NONE, passedFloor, hasMatched, anchor);
+        historyId,
+        watermark,
+        Positions.NONE,
+        Positions.NONE,
+        Positions.MAX,
+        passedFloor,
+        hasMatched,
+        anchor);
   }
 
   /** An applier that moves its stored watermark may write any entry above the previous one. */
@@ -50,7 +66,14 @@ record Coverage(
     return storedWatermark == watermark || verifiedPosition <= limit
         ? this
         : new Coverage(
-            historyId, watermark, limit, accountedPosition, passedFloor, hasMatched, anchor);
+            historyId,
+            watermark,
+            limit,
+            accountedPosition,
+            initialWatermark,
+            passedFloor,
+            hasMatched,
+            anchor);
   }
 
   Coverage advance(Evaluation evaluation, boolean hasStoredWatermark) {
@@ -71,6 +94,7 @@ record Coverage(
         progress.getEvaluatedPosition(),
         Math.max(verifiedPosition, covered),
         keys.overflow() != null ? Positions.NONE : Math.max(accountedPosition, covered),
+        accountedPosition == Positions.NONE ? progress.getEvaluatedPosition() : initialWatermark,
         Math.max(
             isSameLog ? passedFloor : Positions.NONE,
             Math.min(evaluation.historyFloor(), progress.watermark())),
@@ -97,6 +121,7 @@ record Coverage(
         input.readPosition(),
         input.readPosition(),
         Positions.NONE,
+        Positions.MAX,
         Positions.NONE,
         input.readBoolean(),
         hasAnchor

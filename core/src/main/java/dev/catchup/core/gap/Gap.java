@@ -1,8 +1,10 @@
 package dev.catchup.core.gap;
 
+import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.round.KeyState;
+import dev.catchup.spi.Positions;
 
 /**
  * A key that was read incorrect.
@@ -47,6 +49,9 @@ record Gap(
     }
   }
 
+  /** Of an adopted key that this table has not read yet. No stored record has it. */
+  static final long UNKNOWN_FINGERPRINT = Fingerprints.UNDECODABLE;
+
   GapKind kind() {
     return target.kind();
   }
@@ -57,6 +62,43 @@ record Gap(
 
   boolean hasRecordOf(KeyState state) {
     return fingerprint == state.held().fingerprint();
+  }
+
+  /**
+   * Takes an unknown fingerprint from {@code state}, unless the record's removal or its position
+   * proves that the copy has written it since.
+   */
+  Gap resolveFingerprint(KeyState state) {
+    if (fingerprint != UNKNOWN_FINGERPRINT
+        || state.isAbsent()
+        || (heldPosition >= 0 && state.held().position() > heldPosition)) {
+      return this;
+    }
+    return new Gap(
+        stage,
+        target,
+        validUntil,
+        state.held().fingerprint(),
+        heldPosition,
+        isOlderVersion,
+        isUnmatched,
+        ageNanos,
+        groupId);
+  }
+
+  /**
+   * Returns whether no version explains the record of either gap, although the history has every
+   * version from that of {@code earlier} on, which is in no finding yet.
+   */
+  boolean continuesCorruption(Gap earlier, long historyFloor) {
+    return hasUnexplainedContent()
+        && earlier.hasUnexplainedContent()
+        && !earlier.hasGroup()
+        && earlier.position() > historyFloor;
+  }
+
+  private boolean hasUnexplainedContent() {
+    return fingerprint != Fingerprints.ABSENT && validUntil == Positions.NONE && !isOlderVersion;
   }
 
   boolean hasGroup() {

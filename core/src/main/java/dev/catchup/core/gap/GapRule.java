@@ -59,7 +59,8 @@ record GapRule(
    * any other                   incorrect                     older, and confirmed if it is due
    * </pre>
    */
-  @Nullable Gap advanceGap(@Nullable Gap previous, KeyState state, KeyFacts facts) {
+  @Nullable Gap advanceGap(@Nullable Gap recorded, KeyState state, KeyFacts facts) {
+    Gap previous = recorded == null ? null : recorded.resolveFingerprint(state);
     boolean isRepaired =
         previous != null && previous.hasGroup() && repairRule.isRepaired(previous, state);
     Gap gap = isRepaired ? null : previous;
@@ -205,7 +206,19 @@ record GapRule(
     boolean isUnexplained =
         gap.fingerprint() != Fingerprints.ABSENT && visiblePosition >= historyFloor;
     return isPositionClaimed(gap.position())
-        || (!gap.isOlderVersion() && (isUnexplained || wasHeld));
+        || (!gap.isOlderVersion()
+            && (isUnexplained || wasHeld || wasLostAfterVerification(gap, facts)));
+  }
+
+  /**
+   * A rewritten key's gap is above the verified position. The copy still held a record if the key
+   * has existed ever since that position, which only a history that reaches back to it can show.
+   */
+  private boolean wasLostAfterVerification(Gap gap, KeyFacts facts) {
+    return claim == WatermarkClaim.NONE
+        && gap.fingerprint() == Fingerprints.ABSENT
+        && gap.validUntil() < facts.verifiedPosition()
+        && historyFloor <= facts.verifiedPosition();
   }
 
   private boolean isPositionClaimed(long position) {

@@ -265,7 +265,7 @@ public final class GapTable {
     advanceGaps(rule);
     updateOverflow(keys, watermark, isHeld, createFacts(read.hasUnreadableRows()), rule);
     names.addNames(keys.names());
-    TableScan scan = new TableScan(rule, read, coverage.accountedPosition());
+    TableScan scan = new TableScan(rule, read, coverage);
     rows.forEachRow(scan::addRow);
     needsSecondRead = scan.needsSecondRead();
     matchedFloor = scan.findMatchedFloor(evaluation, coverage);
@@ -367,14 +367,15 @@ public final class GapTable {
   }
 
   /** Makes the next round adopt the findings of a table with the same key IDs. */
-  void offerGroups(SavedTable saved) {
-    pendingOrphans.addGroups(saved.coverage().historyId(), saved.rows(), saved.groups());
+  void offerGroups(SavedTable saved, boolean hasSameContent) {
+    pendingOrphans.addGroups(saved, hasSameContent);
   }
 
   /** Gives each gap the age that it has in another table of the same store, if that is higher. */
   void inheritAges(SavedTable saved) {
-    if (saved.coverage().historyId().equals(getHistoryId())) {
-      rows.updateRows(row -> row.inheritAge(saved.rows().findRow(row.state().getKey())));
+    if (lastRule != null && saved.coverage().historyId().equals(getHistoryId())) {
+      long floor = lastRule.historyFloor();
+      rows.updateRows(row -> row.inheritAge(saved.rows().findRow(row.state().getKey()), floor));
     }
   }
 

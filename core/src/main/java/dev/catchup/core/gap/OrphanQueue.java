@@ -4,7 +4,6 @@ import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.Orphan;
 import dev.catchup.spi.KeyId;
-import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,7 +16,9 @@ import java.util.Set;
  * fresh reads confirm an adopted key or show it repaired.
  */
 final class OrphanQueue {
-  private record Group(String historyId, long addedCount, List<GapKey> keys) {}
+  private record RecordedKey(GapKey key, long fingerprint) {}
+
+  private record Group(String historyId, long addedCount, List<RecordedKey> keys) {}
 
   private final Map<Long, Group> groupsById = new LinkedHashMap<>();
 
@@ -37,26 +38,35 @@ final class OrphanQueue {
     GapKey first = group.firstKey();
     GapKey key =
         new GapKey(first.id(), null, group.kind(), group.toPosition(), first.foundPosition());
-    groupsById.putIfAbsent(
-        group.id(), new Group(orphan.historyId(), group.addedCount(), List.of(key)));
+    List<RecordedKey> keys = List.of(new RecordedKey(key, Gap.UNKNOWN_FINGERPRINT));
+    groupsById.putIfAbsent(group.id(), new Group(orphan.historyId(), group.addedCount(), keys));
   }
 
-  /** Adds the groups of another table, except those from before its first match. */
-  void addGroups(String historyId, TrackedKeyStore rows, GroupRegistry groups) {
+  /**
+   * Adds the groups of another table, except those from before its first match.
+   *
+   * @param hasSameContent whether a record has the same fingerprint in both tables
+   */
+  void addGroups(SavedTable saved, boolean hasSameContent) {
+    String historyId = saved.coverage().historyId();
+    TrackedKeyStore rows = saved.rows();
+    GroupRegistry groups = saved.groups();
     Map<Long, Group> added = new LinkedHashMap<>();
     Set<Long> matchedIds = new HashSet<>();
     rows.forEachRow(
         row -> {
           Gap gap = row.gap();
           if (gap != null && gap.hasGroup()) {
+            GapKey key =
+                new GapKey(
+                    row.state().getKey(), null, gap.kind(), gap.position(), gap.heldPosition());
+            long fingerprint = hasSameContent ? gap.fingerprint() : Gap.UNKNOWN_FINGERPRINT;
             added
                 .computeIfAbsent(
                     gap.groupId(),
                     id -> new Group(historyId, groups.getAddedCount(id), new ArrayList<>()))
                 .keys()
-                .add(
-                    new GapKey(
-                        row.state().getKey(), null, gap.kind(), gap.position(), Positions.NONE));
+                .add(new RecordedKey(key, fingerprint));
             if (!gap.isUnmatched()) {
               matchedIds.add(gap.groupId());
             }
@@ -79,7 +89,7 @@ final class OrphanQueue {
                 !entry.getValue().historyId().equals(historyId) || groups.hasGroup(entry.getKey()));
     return requestedGroupsById.values().stream()
         .flatMap(group -> group.keys().stream())
-        .map(GapKey::id)
+        .map(recorded -> recorded.key().id())
         .toList();
   }
 
@@ -92,10 +102,11 @@ final class OrphanQueue {
       if (group.historyId().equals(historyId)
           && hasRoomFor(group.keys(), rows, keyLimit)
           && groups.adoptGroup(entry.getKey(), group.addedCount())) {
-        for (GapKey key : group.keys()) {
+        for (RecordedKey recorded : group.keys()) {
+          GapKey key = recorded.key();
           TrackedKey row = rows.findRow(key.id());
           TrackedKey own = row != null ? row : TrackedKey.createUnread(key, facts);
-          rows.putRow(own.joinGroup(entry.getKey(), key));
+          rows.putRow(own.joinGroup(entry.getKey(), key, recorded.fingerprint()));
         }
         hasAdopted = true;
       }
@@ -105,10 +116,10 @@ final class OrphanQueue {
   }
 
   /** A group that lacked one of its keys would be reported repaired too soon. */
-  private static boolean hasRoomFor(List<GapKey> keys, TrackedKeyStore rows, long keyLimit) {
+  private static boolean hasRoomFor(List<RecordedKey> keys, TrackedKeyStore rows, long keyLimit) {
     long newCount = 0;
-    for (GapKey key : keys) {
-      TrackedKey row = rows.findRow(key.id());
+    for (RecordedKey recorded : keys) {
+      TrackedKey row = rows.findRow(recorded.key().id());
       if (row != null && row.getGroupId() != GapGroup.NO_ID) {
         return false;
       }

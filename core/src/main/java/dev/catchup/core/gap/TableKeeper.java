@@ -141,7 +141,7 @@ public final class TableKeeper {
       if (isThisStore && mayRestore(nowNanos) && table.isReplacedBy(saved)) {
         restoreTable(saved);
       } else {
-        table.offerGroups(saved);
+        table.offerGroups(saved, hasSameContent);
         if (hasSameContent) {
           table.inheritAges(saved);
         }

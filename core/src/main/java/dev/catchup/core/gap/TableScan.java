@@ -28,6 +28,8 @@ final class TableScan {
 
   private final GapRule rule;
   private final StoreRead read;
+  private final long initialWatermark;
+  private final long currentWatermark;
   private final GroupListing listing = new GroupListing();
   private final Map<Long, Boolean> isUnmatchedByGroupId = new HashMap<>();
   private final Set<Long> snapshotGroupIds = new HashSet<>();
@@ -39,11 +41,13 @@ final class TableScan {
   private long removedEntryPosition = Positions.MAX;
   private boolean needsSecondRead;
 
-  /** Creates a scan; every key outside the table was correct through {@code coveredPosition}. */
-  TableScan(GapRule rule, StoreRead read, long coveredPosition) {
+  /** Creates a scan; {@code coverage} includes the round. */
+  TableScan(GapRule rule, StoreRead read, Coverage coverage) {
     this.rule = rule;
     this.read = read;
-    accountedPosition = coveredPosition;
+    initialWatermark = coverage.initialWatermark();
+    currentWatermark = coverage.watermark();
+    accountedPosition = coverage.accountedPosition();
   }
 
   void addRow(TrackedKey row) {
@@ -77,9 +81,21 @@ final class TableScan {
             && row.state().type() == KeyState.Type.INCORRECT
             && row.gap() != null
             && rule.isClaimed(row.gap(), facts);
-    hasUndecidedInitialGap |= facts.isInitial() && (mayBeConfirmed || !row.isStateCurrent());
+    hasUndecidedInitialGap |=
+        facts.isInitial() && (mayBeConfirmed || !row.isStateCurrent()) && !hasPassedInitialGap(row);
     needsSecondRead |= row.gap() != null && rule.needsSecondRead(row.gap(), row.state(), facts);
     hasDamage |= row.getGroupId() != GapGroup.NO_ID || (row.gap() != null && facts.wasUnreadable());
+  }
+
+  /** A hot key that trails the watermark never leaves the table, but its first gap does end. */
+  private boolean hasPassedInitialGap(TrackedKey row) {
+    Gap gap = row.gap();
+    return gap != null
+        && !gap.hasGroup()
+        && gap.isOlderVersion()
+        && !row.state().hasTrait(KeyState.Trait.ASSUMED)
+        && row.getValidUntil() >= initialWatermark
+        && row.getValidUntil() < currentWatermark;
   }
 
   /** Returns whether no key of a group has been read incorrect since the view first matched. */

@@ -25,18 +25,20 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
     return new TrackedKey(KeyState.createCorrect(unread, Positions.NONE, 0), false, null, facts);
   }
 
-  /** Returns this row as a key of another table's group; a gap keeps its age. */
-  TrackedKey joinGroup(long groupId, GapKey key) {
-    // No stored record has the fingerprint UNDECODABLE, so unknown content counts as changed.
-    long recordedFingerprint =
-        key.kind() == GapKind.ABSENT ? Fingerprints.ABSENT : Fingerprints.UNDECODABLE;
+  /**
+   * Returns this row as a key of another table's group; a gap keeps its age.
+   *
+   * @param fingerprint of the record that the other table read, or {@link Gap#UNKNOWN_FINGERPRINT}
+   */
+  TrackedKey joinGroup(long groupId, GapKey key, long fingerprint) {
+    long recordedFingerprint = key.kind() == GapKind.ABSENT ? Fingerprints.ABSENT : fingerprint;
     return withGap(
         new Gap(
             Gap.Stage.RESTORED,
             new Gap.Target(key.kind(), key.expectedPosition()),
             gap == null ? Positions.NONE : gap.validUntil(),
             gap == null ? recordedFingerprint : gap.fingerprint(),
-            gap == null ? Positions.NONE : gap.heldPosition(),
+            gap == null ? key.foundPosition() : gap.heldPosition(),
             gap != null && gap.isOlderVersion(),
             false,
             gap == null ? 0 : gap.ageNanos(),
@@ -44,11 +46,12 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
   }
 
   /** Takes the age of {@code other} if that is the same gap, and older. */
-  TrackedKey inheritAge(@Nullable TrackedKey other) {
+  TrackedKey inheritAge(@Nullable TrackedKey other, long historyFloor) {
     Gap earlier = other == null ? null : other.gap;
     return gap != null
             && earlier != null
-            && earlier.fingerprint() == gap.fingerprint()
+            && (earlier.fingerprint() == gap.fingerprint()
+                || gap.continuesCorruption(earlier, historyFloor))
             && earlier.validUntil() == gap.validUntil()
             && earlier.position() <= gap.position()
             && earlier.ageNanos() > gap.ageNanos()

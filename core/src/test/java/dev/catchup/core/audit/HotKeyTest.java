@@ -1,0 +1,172 @@
+package dev.catchup.core.audit;
+
+import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.core.gap.TableKeeper;
+import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.TableBackup;
+import dev.catchup.spi.Positions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The source keeps rewriting one key of a copy whose records have no positions. */
+class HotKeyTest {
+  private static final int HOT_KEY = 7;
+
+  private final AuditFixture fixture = new AuditFixture(false);
+
+  @BeforeEach
+  void loadCopy() {
+    for (int key = 0; key < 20; key++) {
+      fixture.commitEntry(key, key, key);
+      fixture.putRecord(key, Positions.NONE, key);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAnAdoptedStaleRecordThatEqualsAPendingVersion(boolean hasSameContent)
+      throws IOException {
+    long groupId = confirmSkippedUpdate();
+    fixture.commitEntry(21, HOT_KEY, HOT_KEY);
+    fixture.commitEntry(22, HOT_KEY, 22);
+    fixture.commitEntry(23, HOT_KEY, 23);
+
+    moveView(hasSameContent);
+
+    assertThat(fixture.runRounds(3).gaps().groups())
+        .extracting(GapGroup::id)
+        .containsExactly(groupId);
+    putHotKey(22);
+    assertThat(fixture.runRound().gaps().addedCountsOfEmptyGroups()).containsKey(groupId);
+  }
+
+  @Test
+  void recognizesARepairDuringAMoveWhileAnotherVersionIsPending() throws IOException {
+    long groupId = confirmSkippedUpdate();
+    fixture.commitEntry(21, HOT_KEY, 21);
+    putHotKey(20);
+
+    moveView(true);
+
+    assertThat(fixture.runRounds(3).gaps().addedCountsOfEmptyGroups()).containsKey(groupId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmsChangingCorruptionUnlessCompactionRemovedTheEntries(boolean isRemoved) {
+    verifyWatermark();
+    fixture.compactionAge = Duration.ZERO;
+    fixture.source.markCompacted(10);
+    fixture.commitEntry(20, HOT_KEY, 20);
+
+    AuditResult result =
+        rewriteHotKey(
+            55,
+            position -> {
+              applyCorruptWrite(position - 1);
+              if (isRemoved) {
+                fixture.removedPositions.add(position - 1L);
+              }
+            });
+
+    assertThat(listConfirmed(result)).hasSize(isRemoved ? 0 : 1);
+  }
+
+  @Test
+  void resolvesTheInitialGapOnceATrailingKeyReachesTheFirstWatermark() throws IOException {
+    verifyWatermark();
+    rewriteHotKey(5, fixture.copy::setWatermark);
+    IntConsumer applier =
+        position -> {
+          fixture.copy.setWatermark(position);
+          putHotKey(position - 5);
+        };
+
+    fixture.restartCopyAgent(fixture.keeper.getBackup());
+
+    assertThat(rewriteHotKey(5, applier).gaps().hasResolvedInitialGaps()).isFalse();
+    assertThat(rewriteHotKey(1, applier).gaps().hasResolvedInitialGaps()).isTrue();
+  }
+
+  @Test
+  void inheritsTheAgeOfChangingCorruption() throws IOException {
+    verifyWatermark();
+    rewriteHotKey(35, this::applyCorruptWrite);
+    putHotKey(-1);
+
+    moveView(true);
+
+    assertThat(listConfirmed(rewriteHotKey(5, this::applyCorruptWrite))).isEmpty();
+    assertThat(listConfirmed(rewriteHotKey(12, this::applyCorruptWrite))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmsAnUnobservedRemovalUnlessADeleteExplainsIt(boolean isDeleted) throws IOException {
+    fixture.runRounds(6);
+    TableBackup backup = fixture.keeper.getBackup();
+    fixture.commitEntry(20, HOT_KEY, isDeleted ? null : 20);
+    fixture.commitEntry(21, HOT_KEY, 21);
+    replicateInsert(22);
+    fixture.deleteRecord(HOT_KEY);
+    fixture.runRound(); // Only the table that the restart discards observes the removal.
+
+    fixture.restartCopyAgent(backup);
+
+    AuditResult result = rewriteHotKey(55, position -> replicateInsert(position + 1));
+    assertThat(listConfirmed(result)).hasSize(isDeleted ? 0 : 1);
+  }
+
+  private void verifyWatermark() {
+    fixture.copy.setWatermark(fixture.head);
+    fixture.runRounds(2);
+  }
+
+  private long confirmSkippedUpdate() {
+    verifyWatermark();
+    fixture.skipWrite(HOT_KEY, 20);
+    return listConfirmed(fixture.runRounds(50)).getFirst().id();
+  }
+
+  private void moveView(boolean hasSameContent) throws IOException {
+    TableBackup backup = fixture.keeper.getBackup();
+    fixture.binding = new TableKeeper.Binding(2, 2, hasSameContent ? 1 : 2, 1);
+    fixture.restartCopyAgent(null);
+    fixture.runRound();
+    fixture.keeper.restoreBackup(backup, fixture.nowNanos);
+  }
+
+  /** Commits one version per round, whose value is the position that {@code applier} receives. */
+  private AuditResult rewriteHotKey(int roundCount, IntConsumer applier) {
+    AuditResult result = null;
+    for (int round = 0; round < roundCount; round++) {
+      int position = Math.toIntExact(fixture.head + 1);
+      fixture.commitEntry(position, HOT_KEY, position);
+      applier.accept(position);
+      result = fixture.runRound();
+    }
+    return result;
+  }
+
+  private void applyCorruptWrite(int position) {
+    putHotKey(-position);
+    fixture.copy.setWatermark(position);
+  }
+
+  private void replicateInsert(int position) {
+    fixture.commitEntry(position, position, position);
+    fixture.putRecord(position, Positions.NONE, position);
+  }
+
+  private void putHotKey(int value) {
+    fixture.putRecord(HOT_KEY, Positions.NONE, value);
+  }
+}
