@@ -9,6 +9,17 @@ class ExportTest extends ClusterFixture {
   private static final String EXPORT_PATH = "/api/v1/findings/export?format=csv";
 
   @Test
+  void listsAKeyOnceThatMovesToALaterPage() throws Exception {
+    startCluster(1);
+    openFinding(0, 1);
+    cluster.getAgent().repeatsKeys = true;
+
+    assertThat(cluster.getText(0, EXPORT_PATH).body())
+        .containsOnlyOnce("absent,")
+        .doesNotContain("keys that are not committed");
+  }
+
+  @Test
   void listsANewKeyOfAFindingOnlyOnceItIsCommitted() throws Exception {
     startCluster(1);
     openFinding(0, 1);

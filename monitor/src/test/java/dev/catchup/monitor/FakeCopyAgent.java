@@ -80,6 +80,9 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   /** Lists no keys while the reports still have their gaps, as a leader sees outdated reports. */
   volatile boolean isRepaired;
 
+  /** Lists the keys again on a second page, as after a round that has raised their positions. */
+  volatile boolean repeatsKeys;
+
   private final SetMultimap<Integer, Long> endedGroupIds = HashMultimap.create();
   private List<ViewShardBackup> lastBackups = List.of();
 
@@ -241,11 +244,11 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
                 .setKey(OperatorCodec.encodeKey(new KeyId(0, position), null))
                 .setGroupId(gap.id())
                 .setKind(gap.firstKey().kind().name())
-                .setExpectedPosition(position);
+                .setExpectedPosition(request.hasAfter() ? HEAD : position);
           }
         }
       }
-      observer.onNext(page.build());
+      observer.onNext(page.setHasMore(repeatsKeys && !request.hasAfter()).build());
       observer.onCompleted();
     }
   }

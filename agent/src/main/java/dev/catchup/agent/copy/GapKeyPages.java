@@ -15,7 +15,7 @@ import java.util.TreeMap;
 
 /** Cuts the keys of a gap table into pages, and keeps no state between two of them. */
 final class GapKeyPages {
-  /** The sort key of a gap. It is stable, because a confirmed gap keeps its position. */
+  /** The sort key of a gap. Its position can rise, so a later page may repeat a key. */
   private record Cursor(long position, KeyId key) {}
 
   private static final int MAX_KEY_COUNT = 100_000;

@@ -3,6 +3,7 @@ package dev.catchup.monitor.operator;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.catchup.core.finding.Finding;
+import dev.catchup.core.index.KeyTable;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
@@ -153,6 +154,7 @@ public final class KeyExporter {
     findings.forEach(finding -> findingsByGroupId.put(finding.group().id(), finding));
     List<GapKeysResponse> pageHeaders = new ArrayList<>();
     Map<Long, Long> countsByGroupId = new HashMap<>();
+    KeyTable listedKeys = new KeyTable(0);
     try {
       while (keyCount < maxKeyCount) {
         GapKeysRequest pageRequest =
@@ -163,16 +165,17 @@ public final class KeyExporter {
                 StoreServiceGrpc::newStub,
                 (stub, observer) -> stub.listGapKeys(pageRequest, observer));
         pageHeaders.add(page.toBuilder().clearKeys().build());
-        page.getKeysList().forEach(gap -> countsByGroupId.merge(gap.getGroupId(), 1L, Long::sum));
+        List<AffectedKeyProto> gaps = selectNewKeys(page, listedKeys);
+        gaps.forEach(gap -> countsByGroupId.merge(gap.getGroupId(), 1L, Long::sum));
         if (!waitForGrowth(viewShard, findings, countsByGroupId)) {
           addProblem(viewShard, "a finding has gained keys that are not committed; export again");
           return;
         }
         consumer.acceptPage(
-            addKeyBytes(verdict, page.getKeysList()).stream()
+            addKeyBytes(verdict, gaps).stream()
                 .map(gap -> new Row(viewShard, findingsByGroupId.get(gap.getGroupId()), gap))
                 .toList());
-        keyCount += page.getKeysCount();
+        keyCount += gaps.size();
         if (!page.getHasMore()) {
           checkCompleteness(viewShard, findings, pageHeaders, countsByGroupId);
           return;
@@ -182,6 +185,22 @@ public final class KeyExporter {
     } catch (AgentClient.CallException e) {
       addProblem(viewShard, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** A rewrite at the source raises a key's position, so a later page may repeat the key. */
+  private static List<AffectedKeyProto> selectNewKeys(GapKeysResponse page, KeyTable listedKeys) {
+    List<AffectedKeyProto> gaps = new ArrayList<>();
+    for (AffectedKeyProto gap : page.getKeysList()) {
+      KeyId key = getKeyId(gap);
+      // The halves are swapped, because keys in ascending order would fill neighbouring slots.
+      if (listedKeys.findSlot(key.low(), key.high()) == KeyTable.NO_SLOT) {
+        gaps.add(gap);
+        if (page.getHasMore()) {
+          listedKeys.findOrInsertSlot(key.low(), key.high());
+        }
+      }
+    }
+    return gaps;
   }
 
   /** The agent lists a group's new keys before they are durable. Returns false after a timeout. */
