@@ -20,6 +20,10 @@ class UpgradeCluster(Cluster):
         return [PREVIOUS_LAUNCHER, *command[1:]] if name in self.nodes and name not in self.upgraded_nodes else command
 
 
+class UpgradeFloodCluster(UpgradeCluster, extended_load.FloodCluster):
+    """The cluster if --operations includes flood, as it does by default."""
+
+
 class UpgradeLoad(extended_load.ExtendedLoad):
     def schedule_operations(self):
         cluster = self.cluster
@@ -42,4 +46,5 @@ class UpgradeLoad(extended_load.ExtendedLoad):
 
 if __name__ == "__main__":
     extended_load.Cluster, extended_load.ExtendedLoad = UpgradeCluster, UpgradeLoad
+    extended_load.FloodCluster = UpgradeFloodCluster
     extended_load.main()
