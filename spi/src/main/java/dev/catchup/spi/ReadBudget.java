@@ -16,7 +16,7 @@ public final class ReadBudget {
   private static final long MAX_MIB_PER_SECOND = 1_000_000;
   private static final long NANOS_PER_SECOND = Duration.ofSeconds(1).toNanos();
 
-  private final long mibPerSecond;
+  private volatile long mibPerSecond;
   private final LongSupplier nanoClock;
 
   /** When all charged bytes are paid. An idle reader saves the budget of at most one second. */
@@ -42,6 +42,11 @@ public final class ReadBudget {
               .formatted(OPTION_NAME, MAX_MIB_PER_SECOND, rate));
     }
     return rate;
+  }
+
+  /** Charges later reads at the rate of {@code other}. */
+  public void adoptRate(ReadBudget other) {
+    mibPerSecond = other.mibPerSecond;
   }
 
   public long getBytesPerSecond() {

@@ -211,7 +211,7 @@ public interface Source extends Checkable {
 
   /**
    * Takes the credentials of {@code reloaded} for later connections, also those of open readers,
-   * which then need not be replaced.
+   * which then need not be replaced. A source may also take options that only pace its reads.
    *
    * @return false, and changes nothing, if {@code reloaded} differs in more than that
    */

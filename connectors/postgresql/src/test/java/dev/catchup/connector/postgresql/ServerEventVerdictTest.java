@@ -258,6 +258,33 @@ agents:
   }
 
   @Test
+  void keepsTemporarySlotWhenTheUserAndTheScrubLimitsChange() throws Exception {
+    copy.executeSql(INSERT_ROWS);
+    primary.executeSql("CREATE ROLE reloaded LOGIN SUPERUSER");
+    String option = "scrub_period: 7m";
+    cluster =
+        new TestCluster(
+            directory,
+            primary.getUrl(),
+            option,
+            List.of(),
+            new TestCluster.View(VIEW, copy, "inferred", ""));
+    cluster.waitUntilVerified(VIEW, primary);
+    String query = "SELECT array_agg(slot_name) FROM pg_replication_slots WHERE active";
+    String slotNames = primary.queryText(query);
+
+    for (String nextOption : List.of("bulk_read_mib_per_second: 9", "user: reloaded")) {
+      cluster.replaceInConfig(option, nextOption);
+      cluster.reloadAgents();
+      option = nextOption;
+    }
+    replicateCommand("INSERT INTO t VALUES (10)");
+
+    cluster.waitUntilVerified(VIEW, primary);
+    assertThat(primary.queryText(query)).isEqualTo(slotNames);
+  }
+
+  @Test
   void readsBytesThatAreNoUtf8() throws Exception {
     primary.executeSql("CREATE DATABASE bytes ENCODING SQL_ASCII TEMPLATE template0");
     String url = primary.getUrl().replace("/postgres?", "/bytes?");

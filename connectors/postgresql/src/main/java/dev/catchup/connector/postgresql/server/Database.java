@@ -11,7 +11,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -150,15 +149,13 @@ public final class Database {
     }
   }
 
-  /** Returns whether {@code other} differs at most in the option {@code password}. */
+  /** Returns whether {@code other} differs at most in {@code user} and {@code password}. */
   public boolean hasSameTarget(Database other) {
-    return url.equals(other.url)
-        && Objects.equals(
-            PGProperty.USER.getOrDefault(properties),
-            PGProperty.USER.getOrDefault(other.properties));
+    return url.equals(other.url);
   }
 
-  public void adoptPassword(Database other) {
+  public void adoptCredentials(Database other) {
+    PGProperty.USER.set(properties, PGProperty.USER.getOrDefault(other.properties));
     PGProperty.PASSWORD.set(properties, PGProperty.PASSWORD.getOrDefault(other.properties));
   }
 

@@ -117,8 +117,10 @@ public final class PostgresSource implements Source {
         || !getPrimary().hasSameTarget(other.getPrimary())) {
       return false;
     }
-    database.adoptPassword(other.database);
-    getPrimary().adoptPassword(other.getPrimary());
+    database.adoptCredentials(other.database);
+    getPrimary().adoptCredentials(other.getPrimary());
+    slotCleaner.adoptCredentials(other.database);
+    scrubPolicy.adoptLimits(other.scrubPolicy);
     return true;
   }
 
@@ -275,15 +277,13 @@ public final class PostgresSource implements Source {
     return requireNonNullElse(remotePrimary, database);
   }
 
-  /** Lists the values of all options other than those of {@link Database}. */
+  /** Lists the values of the options, other than URLs, that an open reader cannot adopt. */
   private List<Object> listSettings() {
     return List.of(
         Map.copyOf(Maps.transformValues(tables, TableLocation::name)),
         tables.firstEntry().getValue().maxRetainedWalMib(),
         remotePrimary != null,
-        qualifier,
-        scrubPolicy.period(),
-        scrubPolicy.budget().getBytesPerSecond());
+        qualifier);
   }
 
   private TableSchema readSchema(Connection connection, int shard)

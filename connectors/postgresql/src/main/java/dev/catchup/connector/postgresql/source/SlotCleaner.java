@@ -53,6 +53,11 @@ final class SlotCleaner {
     this.readsStandby = readsStandby;
   }
 
+  /** Each host has its own copy of the connection properties. */
+  void adoptCredentials(Database other) {
+    hosts.forEach(host -> host.adoptCredentials(other));
+  }
+
   /** Returns what {@link #dropSlotById} takes for the reader's slot on {@code connection}. */
   String formatSlotId(Connection connection, String readerName) throws SQLException {
     return readSystemId(connection)

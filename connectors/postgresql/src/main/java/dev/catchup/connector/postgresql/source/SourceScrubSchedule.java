@@ -33,6 +33,7 @@ final class SourceScrubSchedule {
   private final ScrubPolicy policy;
   private final SnapshotBackoff backoff = new SnapshotBackoff();
   private long dueNanos;
+  private Duration lastPeriod;
   private boolean isInPass;
   private long passStartNanos;
 
@@ -46,6 +47,7 @@ final class SourceScrubSchedule {
   SourceScrubSchedule(TableFollower follower, ScrubPolicy policy) {
     this.follower = follower;
     this.policy = policy;
+    lastPeriod = policy.period();
     dueNanos = System.nanoTime() + (follower.hasFinishedSnapshot() ? 0 : policy.period().toNanos());
   }
 
@@ -92,6 +94,12 @@ final class SourceScrubSchedule {
 
   /** Returns how long ago the present or the next pass was due; negative if it is not due yet. */
   long getOverdueNanos(long nowNanos) {
+    Duration period = policy.period();
+    if (period.compareTo(lastPeriod) < 0) {
+      // A reload has shortened the period from which dueNanos was computed.
+      dueNanos = checkedNanos + Math.min(dueNanos - checkedNanos, period.toNanos());
+    }
+    lastPeriod = period;
     return backoff.findFailure().isPresent() ? -1 : isInPass ? Long.MAX_VALUE : nowNanos - dueNanos;
   }
 
