@@ -168,6 +168,15 @@ public record Projection(
 
   /** Returns a value that is equal in two processes only if they compute the same row hashes. */
   public long computeFingerprint(long seed) {
+    return computeFingerprint(seed, true);
+  }
+
+  /** Returns the fingerprint that the releases through 73584b5f give this declaration. */
+  public long computeLegacyFingerprint(long seed) {
+    return computeFingerprint(seed, false);
+  }
+
+  private long computeFingerprint(long seed, boolean marksRevision) {
     HashStream64 stream = Hashing.xxh3_64(seed).hashStream().putInt(HASH_FORMAT_VERSION);
     putAttributes(
         stream, filter, rows, nullEqualsAbsent, distinguishesJsonNull, ignoresRepeatedStrings);
@@ -176,10 +185,11 @@ public record Projection(
       putAttributes(stream, field.name(), field.type(), field.from());
       putAttributes(stream, field.analyzer(), field.precision(), field.epochUnit());
       putAttributes(stream, field.isSinglePrecision(), field.rounding() != Rounding.DOWN);
-      if ((field.rounding() == Rounding.NEAREST && field.precision() != TimestampUnit.NANOS)
-          || field.computesExactNumbers()
-          || (ignoresRepeats(field) && field.type() != FieldType.STRING)
-          || (field.hasDottedName() && field.from().contains("."))) {
+      if (marksRevision
+          && ((field.rounding() == Rounding.NEAREST && field.precision() != TimestampUnit.NANOS)
+              || field.computesExactNumbers()
+              || (ignoresRepeats(field) && field.type() != FieldType.STRING)
+              || (field.hasDottedName() && field.from().contains(".")))) {
         stream.putInt(REVISED_FORMAT_VERSION);
       }
       if (field.expression() != null) {
@@ -187,7 +197,9 @@ public record Projection(
       }
     }
     ignoredFields.forEach(stream::putString);
-    if (distinguishesJsonNull && ignoredFields.stream().anyMatch(path -> path.contains("."))) {
+    if (marksRevision
+        && distinguishesJsonNull
+        && ignoredFields.stream().anyMatch(path -> path.contains("."))) {
       stream.putInt(REVISED_FORMAT_VERSION);
     }
     if (ttl != null) {

@@ -122,7 +122,7 @@ final class ProjectionBuilder implements AutoCloseable {
         }
       }
       for (Build build : planned.values()) {
-        backfillShard(build);
+        backfillShard(build, present);
       }
     } finally {
       builds = Map.of();
@@ -176,7 +176,8 @@ final class ProjectionBuilder implements AutoCloseable {
     return donor.findFailure().filter(problem -> problem.reason() != Reason.REBUILDING).isPresent();
   }
 
-  private static void backfillShard(Build build) throws InterruptedException {
+  private static void backfillShard(Build build, ProjectionLayout present)
+      throws InterruptedException {
     ResumePoint point = build.donor().findCheckpointPoint().orElse(null);
     if (point == null || !point.historyId().equals(build.state().getHistoryId())) {
       return;
@@ -187,12 +188,13 @@ final class ProjectionBuilder implements AutoCloseable {
       if (!donor.isProjectionBuilt(donor.getProjectionIds().indexOf(id))) {
         return; // The schema changed while the donor was read.
       }
+      long legacyId = present.computeLegacyId(id);
       ProjectionBackfill backfill;
       synchronized (build.shard()) {
         if (!build.isValid()) {
           return;
         }
-        backfill = new ProjectionBackfill(build.state(), donor, id, point.position());
+        backfill = new ProjectionBackfill(build.state(), donor, id, legacyId, point.position());
       }
       while (runStep(build, backfill, point.position())) {
         Thread.sleep(STEP_DELAY);

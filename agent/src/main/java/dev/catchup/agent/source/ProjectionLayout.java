@@ -49,6 +49,11 @@ record ProjectionLayout(
     return merged;
   }
 
+  /** See {@link Projection#computeLegacyFingerprint}. */
+  long computeLegacyId(long projectionId) {
+    return projections.get(projectionIds.indexOf(projectionId)).computeLegacyFingerprint(hashSeed);
+  }
+
   SharedShard.Storage getStorage() {
     return new SharedShard.Storage(projectionIds, pool);
   }

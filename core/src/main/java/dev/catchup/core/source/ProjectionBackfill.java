@@ -19,18 +19,27 @@ public final class ProjectionBackfill {
   private final SourceShard donor;
   private final int projection;
   private final int donorProjection;
+  private final long legacyId;
   private final long head;
   private boolean hasStarted;
   private long nextDonorSlot;
+
+  /** Prepares the backfill of a projection whose ID is equal in all releases. */
+  public ProjectionBackfill(SourceShard target, SourceShard donor, long projectionId, long head) {
+    this(target, donor, projectionId, projectionId, head);
+  }
 
   /**
    * Prepares the backfill of a projection that both shards have. Projections that differ only in
    * their field order share {@code projectionId}; each needs a backfill, after the previous one.
    *
+   * @param legacyId the ID of the same declaration in the previous release
    * @param head both shards have been read through it, and the target's fingerprints of the entries
    *     above it are valid
    */
-  public ProjectionBackfill(SourceShard target, SourceShard donor, long projectionId, long head) {
+  public ProjectionBackfill(
+      SourceShard target, SourceShard donor, long projectionId, long legacyId, long head) {
+    this.legacyId = legacyId;
     this.target = target;
     this.donor = donor;
     this.head = head;
@@ -55,10 +64,7 @@ public final class ProjectionBackfill {
       long slot = donorIndex.findNextSlot(nextDonorSlot);
       if (slot == NO_SLOT) {
         target.getReasons().addReasons(donor.getReasons());
-        target
-            .getReasons()
-            .setTrimmedPosition(
-                target.getProjectionIds().get(projection), donor.getFirstPosition());
+        recordTrimmedPosition();
         target.getIndex().setBuilt(projection, true);
         return true;
       }
@@ -66,6 +72,15 @@ public final class ProjectionBackfill {
       nextDonorSlot = slot + 1;
     }
     return false;
+  }
+
+  /** Only a new declaration narrows the scope. One that an upgrade hashes again keeps its own. */
+  private void recordTrimmedPosition() {
+    UndecodableReasons reasons = target.getReasons();
+    long id = target.getProjectionIds().get(projection);
+    boolean isUpgrade = legacyId != id && reasons.hasFormerProjection(legacyId);
+    reasons.setTrimmedPosition(
+        id, isUpgrade ? reasons.getTrimmedPosition(legacyId) : donor.getFirstPosition());
   }
 
   /** Makes each version through the head undecidable, unless it is a delete. */

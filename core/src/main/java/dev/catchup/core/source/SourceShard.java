@@ -88,8 +88,8 @@ public final class SourceShard {
       return;
     }
     int[] oldProjections = findProjections(newIds);
+    reasons.changeProjections(projectionIds, newIds);
     projectionIds = List.copyOf(newIds);
-    reasons.retainProjections(newIds);
     layoutVersion++;
     index.changeProjections(oldProjections);
     if (previousIndex != null) {

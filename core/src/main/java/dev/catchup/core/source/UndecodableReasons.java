@@ -5,9 +5,11 @@ import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.spi.KeyId;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 
 /** Why the most recent undecodable versions of a shard could not be decoded. */
@@ -17,6 +19,10 @@ final class UndecodableReasons {
   /** Marks a saved trimmed position, so that the format stays one that earlier releases read. */
   private static final KeyId TRIMMED_KEY = new KeyId(0, 0);
 
+  /** Marks a saved element of {@code formerProjectionIds} in the same way. */
+  private static final KeyId FORMER_PROJECTION_KEY = new KeyId(0, 1);
+
+  private static final int MAX_RETIRED_PROJECTION_COUNT = 16;
   private static final int MAX_REASON_COUNT = 256;
   private static final int MAX_REASON_LENGTH = 500;
   private static final String DEFAULT_REASON =
@@ -28,6 +34,13 @@ final class UndecodableReasons {
   /** By projection ID: the log had lost the entries below it when that projection was built. */
   private final Map<Long, Long> trimmedPositions = new TreeMap<>();
 
+  /** The projections that the shard had before its latest changes, oldest first. */
+  private final SequencedSet<Long> formerProjectionIds = new LinkedHashSet<>();
+
+  boolean hasFormerProjection(long projectionId) {
+    return formerProjectionIds.contains(projectionId);
+  }
+
   void setTrimmedPosition(long projectionId, long position) {
     trimmedPositions.put(projectionId, position);
   }
@@ -36,8 +49,12 @@ final class UndecodableReasons {
     return trimmedPositions.getOrDefault(projectionId, 0L);
   }
 
-  void retainProjections(List<Long> projectionIds) {
-    trimmedPositions.keySet().retainAll(projectionIds);
+  void changeProjections(List<Long> oldIds, List<Long> newIds) {
+    oldIds.forEach(formerProjectionIds::addLast);
+    while (formerProjectionIds.size() > oldIds.size() + MAX_RETIRED_PROJECTION_COUNT) {
+      formerProjectionIds.removeFirst();
+    }
+    trimmedPositions.keySet().removeIf(id -> !newIds.contains(id) && !hasFormerProjection(id));
   }
 
   void addReason(KeyId key, long projectionId, String reason) {
@@ -66,6 +83,7 @@ final class UndecodableReasons {
             saved.put(new Subject(TRIMMED_KEY, id), Long.toString(position));
           }
         });
+    formerProjectionIds.forEach(id -> saved.put(new Subject(FORMER_PROJECTION_KEY, id), ""));
     output.writeLong(saved.size());
     for (Map.Entry<Subject, String> entry : saved.entrySet()) {
       output.writeLong(entry.getKey().key().high());
@@ -80,6 +98,9 @@ final class UndecodableReasons {
       KeyId key = new KeyId(input.readLong(), input.readLong());
       if (key.equals(TRIMMED_KEY)) {
         setTrimmedPosition(input.readLong(), parsePosition(input.readUTF()));
+      } else if (key.equals(FORMER_PROJECTION_KEY)) {
+        formerProjectionIds.addLast(input.readLong());
+        var _ = input.readUTF();
       } else {
         addReason(key, input.readLong(), input.readUTF());
       }

@@ -21,6 +21,7 @@ import dev.catchup.spi.Source.ResumePoint;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,27 @@ class RetainedScopeTest {
 
     fixture.deleteRecord(20);
     assertThat(listConfirmed(fixture.runRounds(50))).hasSize(1);
+  }
+
+  @Test
+  void keepsTheScopeOfAProjectionThatAnUpgradeBuildsAgain() throws IOException {
+    long legacyId = 77;
+    List<Long> ids = fixture.source.getProjectionIds();
+    fixture.source.changeProjections(List.of(legacyId), createPool());
+    fixture.source.changeProjections(ids, createPool());
+    restartSourceAgent();
+    SourceShard donor = new SourceShard(AuditFixture.HISTORY_ID, 100, 1, createPool());
+    ProjectionBackfill backfill =
+        new ProjectionBackfill(fixture.source, donor, ids.getFirst(), legacyId, 99);
+    assertThat(Stream.generate(backfill::runStep).limit(9).anyMatch(isBuilt -> isBuilt)).isTrue();
+    restartSourceAgent();
+    fixture.copy.setWatermark(99);
+
+    fixture.deleteRecord(50);
+
+    AuditResult result = fixture.runRounds(2);
+    assertThat(result.progress().firstPosition()).isEqualTo(10);
+    assertThat(result.progress().verifiedPosition()).isLessThan(50);
   }
 
   private void restartSourceAgent() throws IOException {
