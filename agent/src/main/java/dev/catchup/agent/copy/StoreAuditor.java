@@ -102,7 +102,9 @@ final class StoreAuditor implements AutoCloseable {
     ViewConfig view = getView(cluster, copy.view());
     orphanHasher = Hashers.createRowHasher(view.projection(), cluster.hashSeed());
     long keySpaceId = orphanHasher.hashKey(new byte[1], 0, 1).high();
-    gapBinding = new GapBinding(identity, agent.name(), copy.contentSignature(), keySpaceId);
+    long legacyId = view.projection().computeLegacyFingerprint(cluster.hashSeed());
+    gapBinding =
+        new GapBinding(identity, agent.name(), copy.contentSignature(), keySpaceId, legacyId);
     AtomicBoolean hasViewMatched = new AtomicBoolean();
     for (int number : copy.shards()) {
       ShardOutcome outcome = predecessor == null ? null : predecessor.findOutcome(number);

@@ -25,8 +25,16 @@ public final class TableKeeper {
    * @param legacyStoreId the same in a backup of format 2
    * @param contentId like {@code storeId}, without the host
    * @param keySpaceId equal for stores in which a record has the same key ID
+   * @param unrevisedStoreId like {@code legacyStoreId}, with the projection's fingerprint from
+   *     before the upgrade
    */
-  public record Binding(long storeId, long legacyStoreId, long contentId, long keySpaceId) {}
+  public record Binding(
+      long storeId, long legacyStoreId, long contentId, long keySpaceId, long unrevisedStoreId) {
+    /** Binds a store whose projection has the same fingerprint in all releases. */
+    public Binding(long storeId, long legacyStoreId, long contentId, long keySpaceId) {
+      this(storeId, legacyStoreId, contentId, keySpaceId, legacyStoreId);
+    }
+  }
 
   /** Of a backup. An agent ignores a version that it does not know, and finds the gaps again. */
   private static final int FORMAT_VERSION = 3;
@@ -124,12 +132,13 @@ public final class TableKeeper {
         return;
       }
       boolean isLegacy = version == LEGACY_FORMAT_VERSION;
-      boolean isThisStore =
-          input.readLong() == (isLegacy ? binding.legacyStoreId() : binding.storeId());
-      if (isLegacy ? !isThisStore : input.readLong() != binding.keySpaceId()) {
+      long storeId = input.readLong();
+      boolean isThisStore = storeId == (isLegacy ? binding.legacyStoreId() : binding.storeId());
+      boolean isKnownStore = isThisStore || storeId == binding.unrevisedStoreId();
+      if (isLegacy ? !isKnownStore : input.readLong() != binding.keySpaceId()) {
         return;
       }
-      boolean hasSameContent = isLegacy || input.readLong() == binding.contentId();
+      boolean hasSameContent = isLegacy ? isThisStore : input.readLong() == binding.contentId();
       if (!isLegacy && input.readLong() == table.getId()) {
         return;
       }

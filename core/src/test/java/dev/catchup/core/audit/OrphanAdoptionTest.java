@@ -8,7 +8,9 @@ import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.TableBackup;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +92,28 @@ class OrphanAdoptionTest {
         .filteredOn(listed -> listed.fromPosition() >= 10)
         .singleElement()
         .matches(listed -> listed.id() == range.id() && listed.recordCount() == 3);
+    IntStream.range(10, 13).forEach(key -> fixture.putRecord(key, key, key));
+    assertThat(fixture.runRound().gaps().addedCountsOfEmptyGroups()).containsEntry(range.id(), 3L);
+  }
+
+  @Test
+  void adoptsARangeFromALegacyBackupWhoseProjectionTheUpgradeRevised() throws IOException {
+    fixture.deleteRecord(11);
+    fixture.deleteRecord(12);
+    GapGroup range = fixture.runRounds(2).gaps().groups().getLast();
+    // Format 2 has one ID in its header, and format 3 has four.
+    byte[] bytes = fixture.keeper.getBackup().getBytes();
+    ByteBuffer legacy = ByteBuffer.allocate(bytes.length - 24);
+    legacy.putInt(2).putLong(7).put(bytes, 36, bytes.length - 40);
+    CRC32C checksum = new CRC32C();
+    checksum.update(legacy.array(), 0, legacy.position());
+    legacy.putInt((int) checksum.getValue());
+    fixture.binding = new TableKeeper.Binding(2, 2, 2, 1, 7);
+    fixture.restartCopyAgent(null);
+
+    fixture.keeper.restoreBackup(new TableBackup(legacy.array()), fixture.nowNanos);
+
+    fixture.runRounds(2);
     IntStream.range(10, 13).forEach(key -> fixture.putRecord(key, key, key));
     assertThat(fixture.runRound().gaps().addedCountsOfEmptyGroups()).containsEntry(range.id(), 3L);
   }
