@@ -230,6 +230,7 @@ public final class ConfigWatcher implements AutoCloseable {
         || appliedConfig.monitors().stream()
             .anyMatch(monitor -> config.findMonitor(monitor.name()).isEmpty())
         || appliedConfig.views().stream().anyMatch(view -> !keepsView(config, view))
+        || config.listSourceAgents().size() < appliedConfig.listSourceAgents().size()
         || !listStoreBindings(config).containsAll(listStoreBindings(appliedConfig));
   }
 
@@ -238,7 +239,6 @@ public final class ConfigWatcher implements AutoCloseable {
     SourceConfig source = config.source();
     Set<List<?>> bindings = new HashSet<>();
     bindings.add(List.of(source.contentSignature(), source.scope()));
-    config.listSourceAgents().forEach(agent -> bindings.add(List.of(agent.name())));
     for (SourceServer server : source.listParts()) {
       server.shards().forEach(shard -> bindings.add(List.of(server.contentSignature(), shard)));
     }
