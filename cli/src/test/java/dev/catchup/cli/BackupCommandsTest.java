@@ -84,6 +84,17 @@ class BackupCommandsTest {
     assertThat(directory.resolve("backup.json.v2")).content().isEqualTo(content);
   }
 
+  @Test
+  void replacesNoArchive() throws IOException {
+    Path file = Files.copy(FIXTURE, directory.resolve("backup.json"));
+    Path archive = Files.writeString(directory.resolve("backup.json.v1"), "earlier");
+
+    assertThat(runBackup(file, "", "").exitCode()).isZero();
+
+    assertThat(archive).hasContent("earlier");
+    assertThat(directory.resolve("backup.json.v1.2")).hasSameBinaryContentAs(FIXTURE);
+  }
+
   private static CommandResult runBackup(Path file, String openIds, String closedIds)
       throws IOException {
     String body =

@@ -59,12 +59,12 @@ public final class BackupCommand implements Runnable {
     }
     if (previous.has(OPEN_NOTE_IDS) != backup.has(OPEN_NOTE_IDS)) {
       // Version 1 lists no note IDs, so the two backups cannot be compared.
-      Path archive = Path.of(outputFile + (previous.has(OPEN_NOTE_IDS) ? ".v2" : ".v1"));
-      Files.copy(
-          outputFile,
-          archive,
-          StandardCopyOption.REPLACE_EXISTING,
-          StandardCopyOption.COPY_ATTRIBUTES);
+      String archiveName = outputFile + (previous.has(OPEN_NOTE_IDS) ? ".v2" : ".v1");
+      Path archive = Path.of(archiveName);
+      for (int number = 2; Files.exists(archive); number++) {
+        archive = Path.of(archiveName + "." + number);
+      }
+      Files.copy(outputFile, archive, StandardCopyOption.COPY_ATTRIBUTES);
       spec.commandLine().getErr().println("Kept the other release's backup as " + archive + ".");
       return;
     }
