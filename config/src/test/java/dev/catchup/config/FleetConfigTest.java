@@ -151,7 +151,9 @@ class FleetConfigTest {
       watcher.reportStatusTo(statuses::add);
       for (String inventory : List.of("[invalid", INVENTORY.replace("name: two", "name: three"))) {
         Files.writeString(directory.resolve("hosts.yaml"), inventory);
-        IntStream.range(0, 4).forEach(_ -> watcher.pollFile(configs::add));
+        // The name is part of a copy's path, so the reload is delayed.
+        IntStream.range(0, ConfigWatcher.REMOVAL_POLL_COUNT + 4)
+            .forEach(_ -> watcher.pollFile(configs::add));
       }
     }
 
