@@ -62,3 +62,18 @@ With these rules, all 17 mutations are detected. Six of the seeds below 26,500 f
 | `connectors/postgresql.md` | A changed or extra row of an idle shard below the snapshot is `UNKNOWN` | As at `73584b5f`; snapshot-1 is open |
 | `connectors/lucene.md` | Several flipped bits can name an intact document | K33 is open |
 | `monitors.md` | Findings stay `gap_unconfirmed` while a monitor and most witnesses are down | The recorded cost of K16. It delays P2 although a quorum is reachable, which the fifth exception does not cover |
+
+## Tests from `fb2c9733` through `5275cd9d`
+
+A model-run review, by reading only, by a model that wrote none of the changes. It omits files that are newer than `fb2c9733`.
+
+| Test | Verdict |
+|---|---|
+| `FleetConfigTest.reloadsWhenOnlyTheInventoryChanges` | **Weaker in timing.** It allows `REMOVAL_POLL_COUNT` more polls, also for the invalid file. The delay for a changed path is intended (`ConfigWatcherTest.delaysHalfWrittenStore`), but the test no longer requires a prompt reload of any inventory |
+| `renamed-whole-row` | **Weaker for the exclusion,** which it skips if the verdict states an expression, and which still gives findings ([renames-4](bugs/renames-4.md)). Stricter for the stated remedy, which must give `CAUGHT_UP` |
+| `IndistinguishableHistoriesTest.explainsNoLostRecordAsLateWithANewGapTable` | **Removed; weaker, justified.** It was expected to fail, and required a gap per key. `loss-before-first-round` requires `UNKNOWN` from `explain` instead ([K4](bugs/K4.md)) |
+| `ReplicaMergerTest.keepsDamageOfAbsentReplicaWithoutCheckpoint` | **Replaced; weaker, justified.** It was expected to fail, and required damage that a new reader cannot know. Its replacement requires an unread replica, and `FindingPlannerTest` that the finding stays open ([engines-3](bugs/engines-3.md)) |
+| `rename-expression` | As strict. It reads the expression from the manual, with the same assertions |
+| `RefreshTest` (K31), `replica-restart-closes-finding` | Stricter: no expected failure; a check of the damage, and a variant without a checkpoint |
+| `expected-failures.tsv` | Stricter for the 30 removed rows. The 37 added rows are in new suites |
+| The other tests and cases with changed lines | Fixtures, new tests or versions. No assertion is weaker |
