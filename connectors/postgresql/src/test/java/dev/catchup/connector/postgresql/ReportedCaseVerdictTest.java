@@ -158,6 +158,31 @@ class ReportedCaseVerdictTest extends PipelineTestBase {
     cluster.waitForStatus(VIEW, "MISSING");
   }
 
+  @Test
+  void comparesTimestampsIntervalsAndArraysStoredAsText() throws Exception {
+    primary.createTable("id int PRIMARY KEY, z timestamptz, v interval, a int[], j jsonb[]");
+    copy.createTable("id int PRIMARY KEY, z text, v text, a text[], j text[]");
+    primary.executeSql(
+        """
+        INSERT INTO t SELECT i, '2027-01-07 23:00+00'::timestamptz + v, v, '{{1,NULL},{-2,3}}',
+          ARRAY['{"a": 1}', 'null', '"b"']::jsonb[]
+        FROM unnest('{1 day, 0, -14 mons +3 days -100:05:00.5, -1 day +10:00:09}'::interval[])
+          WITH ORDINALITY AS intervals(v, i)
+        """);
+    setDefaults(
+        primary, "TimeZone = 'Asia/Kolkata'", "DateStyle = ISO", "IntervalStyle = postgres");
+    createSubscription(true);
+    waitForInitialCopy();
+    startVerifiedCluster();
+
+    copy.executeSql(
+        """
+        UPDATE t SET z = replace(z, '+05:30', '+05') WHERE id = 1; UPDATE t SET v = '' WHERE id = 2;
+        UPDATE t SET a[1][1] = '7' WHERE id = 3; UPDATE t SET v = replace(v, '+', '-') WHERE id = 4
+        """);
+    cluster.waitForRecordCount(VIEW, 4);
+  }
+
   private static void setDefaults(TestServer server, String... settings) throws SQLException {
     for (String setting : settings) {
       server.executeSql("ALTER DATABASE postgres SET " + setting);

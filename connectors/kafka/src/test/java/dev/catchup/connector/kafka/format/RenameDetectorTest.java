@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In a topic's text, a letter is a column, a space separates rows, and a slash partitions. */
 class RenameDetectorTest {
@@ -69,6 +70,15 @@ class RenameDetectorTest {
 
     assertThat(RenameDetector.findAlternativeNames(List.of(addRows(columns, "b"))))
         .isEqualTo(RENAME);
+  }
+
+  @Test
+  @ExpectedToFail(value = "migrations-2", withExceptions = AssertionError.class)
+  void findsRenameInColumnsWithoutVersions() {
+    String text = "[['a','','',false,true],['b','','',true,false]]".replace('\'', '"');
+    TopicColumns columns = TopicColumns.parseColumns(text).orElseThrow();
+
+    assertThat(RenameDetector.findAlternativeNames(List.of(columns))).isEqualTo(RENAME);
   }
 
   private static Map<String, List<String>> findAlternativeNames(String topic) {

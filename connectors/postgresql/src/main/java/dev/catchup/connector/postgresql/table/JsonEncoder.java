@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -91,10 +92,18 @@ public final class JsonEncoder {
     } else if (column.elementOutputFunction().isEmpty()) {
       writeScalar(chooseFormat(column), column.conversion().convertValue(value));
     } else if (value[0] == '{') {
-      writeArray(chooseFormat(column), ByteBuffer.wrap(value));
+      writeArray(createElementWriter(column), ByteBuffer.wrap(value));
     } else {
       writeScalar(Format.STRING, value); // JSON cannot express a lower bound other than 1.
     }
+  }
+
+  private Consumer<byte[]> createElementWriter(Column column) {
+    if (column.conversion() instanceof ValueConversion.ElementParsing(TypeFamily family)) {
+      return element -> writeParsedText(family, element);
+    }
+    Format format = chooseFormat(column);
+    return element -> writeScalar(format, element);
   }
 
   private static Format chooseFormat(Column column) {
@@ -188,14 +197,14 @@ public final class JsonEncoder {
   }
 
   /** Converts the server's array literal, such as <code>{{1,NULL},{"a b",c}}</code>. */
-  private void writeArray(Format elementFormat, ByteBuffer literal) {
+  private void writeArray(Consumer<byte[]> elementWriter, ByteBuffer literal) {
     while (literal.hasRemaining()) {
       switch (literal.get()) {
         case '{' -> generator.writeStartArray();
         case '}' -> generator.writeEndArray();
         case ',' -> {}
-        case '"' -> writeScalar(elementFormat, readQuotedElement(literal));
-        default -> writeUnquotedElement(elementFormat, literal);
+        case '"' -> elementWriter.accept(readQuotedElement(literal));
+        default -> writeUnquotedElement(elementWriter, literal);
       }
     }
   }
@@ -208,7 +217,7 @@ public final class JsonEncoder {
     return element.toByteArray();
   }
 
-  private void writeUnquotedElement(Format format, ByteBuffer literal) {
+  private void writeUnquotedElement(Consumer<byte[]> elementWriter, ByteBuffer literal) {
     int start = literal.position() - 1;
     while (literal.get(literal.position()) != ',' && literal.get(literal.position()) != '}') {
       literal.get();
@@ -218,7 +227,7 @@ public final class JsonEncoder {
     if (new String(element, UTF_8).equals("NULL")) {
       generator.writeNull();
     } else {
-      writeScalar(format, element);
+      elementWriter.accept(element);
     }
   }
 }

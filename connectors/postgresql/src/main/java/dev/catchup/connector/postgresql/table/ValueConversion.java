@@ -37,11 +37,20 @@ public sealed interface ValueConversion {
         .equals(EnumSet.of(TypeFamily.TIMESTAMP, TypeFamily.ZONED_TIMESTAMP))) {
       return new UtcOffset(source == TypeFamily.ZONED_TIMESTAMP);
     }
+    if (copy == TypeFamily.ARRAY
+        && source == TypeFamily.ARRAY
+        && chooseConversion(copyType.replace("[]", ""), sourceType.replace("[]", ""))
+            instanceof Parsing(TypeFamily family)) {
+      return new ElementParsing(family);
+    }
     if (copyType.equals(sourceType) || copy != TypeFamily.STRING) {
       return IDENTITY;
     }
     if (source == TypeFamily.JSON || source == TypeFamily.NUMBER || source == TypeFamily.BOOLEAN) {
       return new Parsing(source);
+    }
+    if (source == TypeFamily.ZONED_TIMESTAMP || sourceType.matches("interval\\b[^\\[]*")) {
+      return new TemporalText(source != TypeFamily.ZONED_TIMESTAMP);
     }
     if (sourceType.equals("uuid")) {
       return new LowerCase();
@@ -61,6 +70,25 @@ public sealed interface ValueConversion {
 
   /** For a string that holds the text of a value of {@code family}; the encoder parses it. */
   record Parsing(TypeFamily family) implements SameText {}
+
+  /** Like {@link Parsing}, for each element of an array of strings. */
+  record ElementParsing(TypeFamily family) implements SameText {}
+
+  /** For a string that holds an interval or a zoned timestamp as a publisher formats it. */
+  record TemporalText(boolean isInterval) implements ValueConversion {
+    @Override
+    public byte[] convertValue(byte[] value) {
+      String text = new String(value, UTF_8);
+      String converted =
+          isInterval ? TemporalFormat.convertInterval(text) : TemporalFormat.convertTimestamp(text);
+      return converted.equals(text) ? value : converted.getBytes(UTF_8);
+    }
+
+    @Override
+    public List<String> listStoredForms(String sourceValue) {
+      return List.of(sourceValue);
+    }
+  }
 
   /** Takes a timestamp without a time zone to be in UTC, on either side. */
   record UtcOffset(boolean isAdded) implements ValueConversion {
