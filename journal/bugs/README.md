@@ -38,19 +38,23 @@
 | [clients-21](clients-21.md) | C | fixed | GapFloodTest.callsNoLostRowADuplicateWhenTheRowCountWraps |
 | [clients-22](clients-22.md) | E | fixed | ExplainTest.explainsAnyLegalKey |
 | [clients-23](clients-14.md) | E | fixed | RepairScriptTest.deletesOnlyDocumentsThatSourceLacks, FindingCommandsTest.exportsStoredIdOfRowWithoutKey |
+| [columns-1](columns-1.md) | C | open, no fix tried | the fault case `crash-during-publication-switch` (expected to fail) |
+| [columns-2](columns-2.md) | B | open, no fix tried | the fault case `rounded-backfilled-column` (expected to fail) |
+| [columns-3](columns-3.md) | A | fixed | BackupCommandsTest.replacesNoArchive |
+| [columns-4](columns-4.md) | C | open, no fix tried | the fault case `column-with-new-partition` (expected to fail) |
 | [connectors-1](connectors-1.md) | A | fixed | HostSelectionTest.refusesFencedPrimaryWhileAnotherHostIsSilent |
 | [connectors-2](connectors-2.md) | B | fixed | ServerEventVerdictTest.reportsRowOfShardThatTheSourceLacks |
 | [connectors-3](connectors-3.md) | E | fixed | the fault case `restart-after-dropped-partition` |
 | [connectors-4](connectors-4.md) | C | fixed | RocksDbConnectorTest.keepsDamagedWatermarkAcrossCheckpointOfPreviousRelease, fault case upgrade-damaged-rocksdb |
 | [connectors-5](connectors-5.md) | C | fixed | ServerEventVerdictTest.restoresToastValueOfRowWhoseKeyIsNoUtf8 |
-| [copies-1](copies-1.md) | C | open, no fix tried | the fault case `filtered-alias` (expected to fail) |
-| [copies-2](copies-2.md) | C | open, no fix tried | the fault case `rejected-last-write` (expected to fail) |
-| [copies-3](copies-3.md) | B | open, no fix tried | the fault case `timestamp-as-text` (expected to fail) |
+| [copies-1](copies-1.md) | C | fixed | RefreshTest.claimsRefreshedWriteThatAliasFilterExcludes |
+| [copies-2](copies-2.md) | C | fixed | RefreshTest.claimsWritesBeforeRejectedWrite |
+| [copies-3](copies-3.md) | B | fixed | `ReportedCaseVerdictTest.comparesTimestampsIntervalsAndArraysStoredAsText` |
 | [copies-4](copies-4.md) | B | open, no fix tried | the fault case `json-timestamp` (expected to fail) |
 | [copies-5](copies-5.md) | B | open, no fix tried | the fault case `default-of-omitted-member` (expected to fail) |
-| [copies-6](copies-6.md) | A | open, no fix tried | the fault case `malformed-scaled-element` (expected to fail) |
-| [copies-7](copies-7.md) | E | open, no fix tried | the fault case `shard-field-of-source` (expected to fail) |
-| [copies-8](copies-8.md) | D | open, no fix tried | the fault case `named-alias-filter` (expected to fail) |
+| [copies-6](copies-6.md) | A | fixed | DroppedValueTest.judgesEachValueOfField |
+| [copies-7](copies-7.md) | E | open, no safe fix found | MappingTest.matchesSourceDocumentThatHasShardField |
+| [copies-8](copies-8.md) | D | fixed | AliasTest.ignoresNamesOfFilterQueries |
 | [core-1](core-1.md) | A | fixed | RetainedScopeTest.confirmsARecordThatReturnsAfterItsDeleteLeftTheHistory |
 | [core-2](core-2.md) | A | fixed | TtlTest.matchesAlthoughMostRecordsArePurged |
 | [core-3](core-3.md) | A | fixed | RepairProofTest.followsASecondSkippedWriteAndOutlastsAnOutdatedRepair |
@@ -113,13 +117,13 @@
 | [indexes-24](indexes-24.md) | E | fixed | RecoveryTest.readsMoreLiveWalFilesThanItKeepsDeletedOnes |
 | [indexes-25](indexes-25.md) | A | fixed | ExternalWatermarkCopyTest.restoresReleasedWatermarkIfCheckpointHasOne |
 | [indexes-26](indexes-26.md) | A | fixed | ReplicaTest.findsSecondDamageInFileWhoseFirstIsExplained |
-| [journeys-1](journeys-1.md) | D | open, no fix tried | the fault case `trailing-key-after-restart` (expected to fail) |
-| [journeys-2](journeys-2.md) | C | open, no fix tried | the fault case `corrupted-hot-key` (expected to fail) |
-| [journeys-3](journeys-3.md) | E | open, no fix tried | the fault case `export-of-rewritten-keys` (expected to fail) |
-| [journeys-4](journeys-4.md) | A | open, no fix tried | the fault case `stale-record-after-move` (expected to fail) |
+| [journeys-1](journeys-1.md) | D | fixed | HotKeyTest.resolvesTheInitialGapOnceATrailingKeyReachesTheFirstWatermark, the fault case `trailing-key-after-restart` |
+| [journeys-2](journeys-2.md) | C | fixed | HotKeyTest.confirmsChangingCorruptionUnlessCompactionRemovedTheEntries, the fault case `corrupted-hot-key` |
+| [journeys-3](journeys-3.md) | E | fixed | ExportTest.listsAKeyOnceThatMovesToALaterPage, the fault case `export-of-rewritten-keys` |
+| [journeys-4](journeys-4.md) | A | fixed | HotKeyTest.keepsAnAdoptedStaleRecordThatEqualsAPendingVersion, HotKeyTest.recognizesARepairDuringAMoveWhileAnotherVersionIsPending, the fault case `stale-record-after-move` |
 | [journeys-5](journeys-5.md) | E | open, no fix tried | the fault case `skipped-run-with-hot-key` (expected to fail) |
-| [journeys-6](journeys-6.md) | C | open, no fix tried | the fault case `corrupted-hot-key-after-move` (expected to fail) |
-| [journeys-7](journeys-7.md) | C | open, no fix tried | the fault case `lost-hot-key-without-watermark` (expected to fail) |
+| [journeys-6](journeys-6.md) | C | fixed | HotKeyTest.inheritsTheAgeOfChangingCorruption, the fault case `corrupted-hot-key-after-move` |
+| [journeys-7](journeys-7.md) | C | fixed | HotKeyTest.confirmsAnUnobservedRemovalUnlessADeleteExplainsIt, the fault case `lost-hot-key-without-watermark` |
 | [kafka-1](kafka-1.md) | A | fixed | SharedCopyVerdictTest.judgesTrimmedKeysInTheirOwnPartition |
 | [kafka-2](kafka-2.md) | A | fixed | ReplicatedTopicCases.leavesLeaderThatHasLostController |
 | [kafka-3](kafka-1.md) | B | fixed | SharedCopyVerdictTest.judgesTrimmedKeysInTheirOwnPartition |
@@ -152,11 +156,11 @@
 | [logs-2](logs-2.md) | B | fixed | UnnoticedTruncationTest.takesNewEntriesAtThePositionsOfDroppedDeletesForLag |
 | [logs-3](logs-3.md) | C | fixed | SharedPositionTest.measuresLagFromInsertAfterAppliedTruncation |
 | [logs-4](logs-4.md) | B | fixed | CrossShardDeletesTest.keepsTheDeleteOfAVersionWhoseShardHasLaterWrites |
-| [migrations-1](migrations-1.md) | C | open, no fix tried | the fault case `upgraded-range` (expected to fail) |
-| [migrations-2](migrations-2.md) | B | open, no fix tried | the fault case `earlier-rename` (expected to fail) |
-| [migrations-3](migrations-3.md) | C | open, no fix tried | the fault case `reloaded-user` (expected to fail) |
+| [migrations-1](migrations-1.md) | C | fixed | OrphanAdoptionTest.adoptsARangeFromALegacyBackupWhoseProjectionTheUpgradeRevised |
+| [migrations-2](migrations-2.md) | B | open, no fix tried | `RenameDetectorTest.findsRenameInColumnsWithoutVersions` and the fault case `earlier-rename` (expected to fail) |
+| [migrations-3](migrations-3.md) | C | fixed | ServerEventVerdictTest.keepsTemporarySlotWhenTheUserAndTheScrubLimitsChange |
 | [migrations-4](migrations-4.md) | A | fixed | ConfigWatcherTest.delaysHalfWrittenStore |
-| [migrations-5](migrations-5.md) | A | open, no fix tried | the fault case `loss-after-upgrade` (expected to fail) |
+| [migrations-5](migrations-5.md) | A | fixed | RetainedScopeTest.keepsTheScopeOfAProjectionThatAnUpgradeBuildsAgain |
 | [migrations-6](migrations-6.md) | E | fixed | BackupCommandsTest.archivesTheBackupThatAMonitorOfAnEarlierReleaseReplaces |
 | [migrations-7](migrations-7.md) | E | fixed | the fault case `release-version` |
 | [moves-1](moves-1.md) | B | fixed | MovedKeyTest.reportsLagIfMoveAndReturnAreInBacklog |
@@ -277,7 +281,7 @@
 | [slots-3](slots-3.md) | B | fixed | UnloggedChangesTest.recordsPositionOfAddedColumnWithUnknownEarlierValues |
 | [slots-4](slots-4.md) | E | fixed | RewriteTest.keepsHistoryThroughNewScaleOfColumnThatNoViewReads |
 | [slots-5](slots-5.md) | C | fixed | SlotCleanupTest.continuesHistoryWhenAddedTableNeedsAnotherPublication, ContinuousHistoryTest.writesRequestedCheckpointOfNewTokenAtSamePosition |
-| [slots-6](slots-6.md) | E | fixed | SlotCleanupTest.requestsCheckpointsUntilOneHasNewInitialValue |
+| [slots-6](slots-6.md) | E | open, fixed unless every source agent is stopped during both statements, or crashes before the requested checkpoint ends | SlotCleanupTest.requestsCheckpointsUntilOneHasNewInitialValue, ContinuousHistoryTest.keepsHistoryThroughColumnAddedAndRewrittenWhileAgentsAreStopped (expected to fail) |
 | [stores-1](stores-1.md) | A | fixed | HostSelectionTest.leavesFormerPrimaryAndNeverReturns |
 | [stores-2](stores-1.md) | A | fixed | HostSelectionTest.leavesFormerPrimaryAndNeverReturns |
 | [stores-3](stores-3.md) | B | fixed | HostSelectionTest.discardsSubscriptionWatermarkOfLostWal |
