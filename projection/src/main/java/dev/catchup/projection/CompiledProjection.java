@@ -1,7 +1,5 @@
 package dev.catchup.projection;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.catchup.projection.JsonDocument.Kind;
 import dev.catchup.projection.JsonDocument.Node;
 import dev.catchup.projection.value.InvalidValueException;
@@ -135,18 +133,6 @@ final class CompiledProjection {
             hasher,
             field.hasDottedName());
     namesByPath.put(path, projection.getSourcePath(field));
-    if (projection.distinguishesJsonNull()
-        && names.size() == 1
-        && !projection.isRowField(field)
-        && !field.name().contains(".")) {
-      // An event from before ADD COLUMN lacks the member, for which a table can only hold NULL.
-      byte[] json = "null".getBytes(UTF_8);
-      List<Node> nullValue = List.of(new JsonDocument(hasher).parseValue(json, 0, json.length));
-      return (_, start) -> {
-        List<Node> values = path.findValues(start);
-        return values.isEmpty() ? nullValue : values;
-      };
-    }
     return (_, start) -> path.findValues(start);
   }
 

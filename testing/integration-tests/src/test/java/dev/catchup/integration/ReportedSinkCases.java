@@ -224,7 +224,7 @@ abstract class ReportedSinkCases extends DebeziumPipelineBase {
         "ALTER TABLE defaulted ADD b text DEFAULT 'b'", "INSERT INTO defaulted VALUES (2, 'a')");
     try (TestAuditor auditor =
         startAuditor("debezium", "", "projection: {fields: {b: {type: string}}},")) {
-      auditor.waitForUnknown("sink", "lacks the default with which the source added");
+      auditor.waitForFinding("sink", "corrupt", "1");
     }
   }
 

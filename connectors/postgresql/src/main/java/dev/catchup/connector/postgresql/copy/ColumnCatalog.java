@@ -10,12 +10,6 @@ record ColumnCatalog(Connection connection, long tableOid) {
   private static final String DROPPED_QUERY =
       "SELECT FROM pg_attribute WHERE attrelid = ?::oid AND attisdropped";
 
-  private static final String NULL_DEFAULT_QUERY =
-      """
-      SELECT FROM pg_attribute
-      WHERE attrelid = ?::oid AND attnum = ? AND NOT atthasdef AND NOT attnotnull
-      """;
-
   /** pg_depend omits built-in functions, so their IDs come from the default's expression tree. */
   private static final String COMPUTED_QUERY =
       """
@@ -33,11 +27,6 @@ record ColumnCatalog(Connection connection, long tableOid) {
   /** Returns whether a row that is written without the column gets a value that is no constant. */
   boolean hasComputedDefault(int columnNumber) throws SQLException {
     return hasRow(COMPUTED_QUERY, tableOid, columnNumber);
-  }
-
-  /** Returns whether a row that is written without the column gets NULL. */
-  boolean hasNullDefault(int columnNumber) throws SQLException {
-    return hasRow(NULL_DEFAULT_QUERY, tableOid, columnNumber);
   }
 
   private boolean hasRow(String query, long... parameters) throws SQLException {

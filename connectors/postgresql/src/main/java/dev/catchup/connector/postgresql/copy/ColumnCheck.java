@@ -65,12 +65,6 @@ record ColumnCheck(
                 + "' that the source does not state",
             "");
       }
-      if (column != null && hasFields && lacksSourceDefault(column, member)) {
-        return Optional.of(
-            ("%s lacks the default with which the source added the column '%s'; write the source's"
-                    + " earlier rows again, and then set that default in the copy")
-                .formatted(copy.name(), member.name()));
-      }
       if (column != null
           && !hasFields
           && !TypeFamily.classifyType(column.type())
@@ -109,14 +103,6 @@ record ColumnCheck(
   private boolean mayHoldRenamedColumn(Column column, Member member) {
     return !member.alternativeNames().isEmpty()
         && optionalFields.stream().noneMatch(field -> CopySelector.holdsField(column, field));
-  }
-
-  /** A field is NULL in an event from before ADD COLUMN, which would match the copy's NULL. */
-  private boolean lacksSourceDefault(Column column, Member member) throws SQLException {
-    return member.presence() == Presence.ADDED
-        && member.hasInitialValue()
-        && member.alternativeNames().isEmpty()
-        && catalog.hasNullDefault(column.number());
   }
 
   /** A sink may add a log's column with the first value; until then it hashes like NULL. */
