@@ -262,7 +262,7 @@
 | [recorded-7](recorded-7.md) | C | fixed | FindingAdoptionTest.adoptsABackupOfAnotherProjection |
 | [regressions-1](regressions-1.md) | C | fixed | UnloggedChangeCheckTest; the fault cases `loss-after-ddl` and `repair-after-ddl`, with their variants `-wrong-row` |
 | [regressions-2](regressions-2.md) | C | fixed | LagOnsetTest.takesNewOnsetForLagThatBeganDuringDowntime |
-| [renames-1](renames-1.md) | B | fixed | PathTest.readsAbsentColumnAsNullOnlyBetweenTables |
+| [renames-1](renames-1.md) | B | open, a fix was undone because it gave a false CAUGHT_UP | PathTest.readsAbsentColumnAsNullOnlyBetweenTables (expected to fail) |
 | [renames-2](renames-2.md) | B | fixed | RenameDetectorTest.findsRenameOfAddedColumn |
 | [renames-3](renames-3.md) | B | fixed | ReportedSinkCases.namesDroppedColumnOfOptionalField |
 | [renames-4](renames-4.md) | B | fixed | ReportedSinkCases.statesRenameExpressionForWholeRows |
@@ -271,6 +271,8 @@
 | [review-1](review-1.md) | B | fixed | ValueEqualityTest.restoresOnlyDecimalThatExpressionSelects |
 | [review-2](review-1.md) | E | fixed | ValueEqualityTest.restoresOnlyDecimalThatExpressionSelects |
 | [review-3](review-3.md) | C | fixed | RecordExplainerTest.appliesKeyOfReleasedAgentToAllShards |
+| [schemas-1](schemas-1.md) | A | fixed | PathTest.distinguishesAbsentColumnFromStoredNull |
+| [schemas-2](schemas-2.md) | E | fixed | ReportedSinkCases.namesFieldWhoseAddedColumnLacksSourceDefault, and the fault case `rewritten-default` |
 | [scrubs-1](scrubs-1.md) | C | fixed | MappingTest.probesFieldsOfNestedObjectsWithoutExpensiveQueries |
 | [scrubs-2](scrubs-2.md) | B | fixed | MappingTest.acceptsWhatTheMappingOfMultiFieldOmits |
 | [scrubs-3](scrubs-3.md) | B | fixed | MappingTest.acceptsNestedValueThatWasIndexedBeforeIgnoreAboveWasLowered |
