@@ -224,7 +224,7 @@ abstract class ReportedSinkCases extends DebeziumPipelineBase {
         "ALTER TABLE defaulted ADD b text DEFAULT 'b'", "INSERT INTO defaulted VALUES (2, 'a')");
     try (TestAuditor auditor =
         startAuditor("debezium", "", "projection: {fields: {b: {type: string}}},")) {
-      auditor.waitForFinding("sink", "corrupt", "1");
+      auditor.waitForUnknown("sink", "the copy has NULL instead of the default");
     }
   }
 
