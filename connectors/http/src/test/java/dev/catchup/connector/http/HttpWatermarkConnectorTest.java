@@ -2,6 +2,7 @@ package dev.catchup.connector.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +99,33 @@ class HttpWatermarkConnectorTest {
     assertThat(failures).containsOnlyKeys(0, 2);
     assertThat(failures.get(0)).hasMessageEndingWith("HTTP 503");
     assertThat(failures.get(2)).isInstanceOf(ConfigurationMismatchException.class);
+  }
+
+  /** Only validates the options: no reader is opened, so nothing is sent. */
+  @ParameterizedTest
+  @CsvSource({
+    "http://applier.invalid/progress, Authorization, headers",
+    "HTTP://192.0.2.1:8000/{shard}, X-Api-Key, headers",
+    "http://localhost.applier.invalid/, Cookie, headers",
+    "http://applier.invalid/progress?password=x, Accept, url",
+    "http://applier.invalid/progress?shard={shard}, Accept,",
+    "https://applier.invalid/progress?password=x, Authorization,",
+    "http://localhost:8000/progress, Authorization,",
+    "http://[::1]:8000/progress, Authorization,"
+  })
+  void refusesPlaintextCredentialsBeyondLoopback(String url, String header, String refusedOption) {
+    options.putAll(Map.of("url", url, "headers", Map.of(header, SECRET)));
+    ThrowingCallable configure =
+        () -> new HttpWatermarkConnector().configure(new MapOptions(options));
+
+    if (refusedOption != null) {
+      assertThatThrownBy(configure)
+          .isInstanceOf(InvalidOptionException.class)
+          .hasMessageContainingAll("'" + refusedOption + "'", "allow_plaintext_credentials")
+          .hasMessageNotContaining(SECRET);
+      options.put("allow_plaintext_credentials", true);
+    }
+    assertThatCode(configure).doesNotThrowAnyException();
   }
 
   @Test
