@@ -1,6 +1,7 @@
 package dev.catchup.connector.rocksdb.follow;
 
 import dev.catchup.connector.rocksdb.log.LogPosition;
+import dev.catchup.connector.rocksdb.log.OptionsFile;
 import dev.catchup.connector.rocksdb.log.WalTailer;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -19,12 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReaderCheckpoint(
     String identity,
+    OptionsFile optionsFile,
     LogPosition manifestPosition,
     WalTailer.State wal,
     BitSet currentShards,
     Set<Long> singleDeleteFileNumbers) {
   private static final int EMPTY = 0;
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   /** Returns null for an empty checkpoint or one in another format. */
   public static @Nullable ReaderCheckpoint read(DataInput input) throws IOException {
@@ -32,6 +34,7 @@ public record ReaderCheckpoint(
       return null;
     }
     String identity = input.readUTF();
+    OptionsFile optionsFile = new OptionsFile(input.readLong(), input.readLong());
     LogPosition manifestPosition = LogPosition.read(input);
     var wal =
         new WalTailer.State(
@@ -49,7 +52,7 @@ public record ReaderCheckpoint(
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       fileNumbers.add(input.readLong());
     }
-    return new ReaderCheckpoint(identity, manifestPosition, wal, shards, fileNumbers);
+    return new ReaderCheckpoint(identity, optionsFile, manifestPosition, wal, shards, fileNumbers);
   }
 
   public static void write(@Nullable ReaderCheckpoint checkpoint, DataOutput output)
@@ -60,6 +63,8 @@ public record ReaderCheckpoint(
     }
     output.writeInt(FORMAT_VERSION);
     output.writeUTF(checkpoint.identity);
+    output.writeLong(checkpoint.optionsFile.number());
+    output.writeLong(checkpoint.optionsFile.modificationNanos());
     checkpoint.manifestPosition.write(output);
     checkpoint.wal.position().write(output);
     output.writeLong(checkpoint.wal.nextSequence());

@@ -85,6 +85,10 @@ public final class StoreFollower implements Closeable {
         }
         if (tryReadChanges(feed, listener)) {
           flushTracker.recordRead(startNanos, feed);
+          if (isAuditing && feed.hasTrailingUnloggedWrites()) {
+            throw new UnloggedWritesException(
+                directory, "its LOG counts more writes than WAL writes");
+          }
           return;
         }
       } catch (StoreChangedException e) {
