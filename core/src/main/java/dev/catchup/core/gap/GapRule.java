@@ -111,7 +111,10 @@ record GapRule(
         && state.position() > gap.position();
   }
 
-  /** Contents cannot replace {@code wasWritten}: a key can go from A to B to A between reads. */
+  /**
+   * Contents cannot replace {@code wasWritten}: a key can go from A to B to A between reads. A
+   * version that the gap has already reached is no progress, or a retry loop would never age.
+   */
   private static boolean hasNewerVersion(Gap gap, KeyState state, KeyFacts facts) {
     // Another source agent may know more about the same record, or assume more.
     boolean isReevaluated =
@@ -120,7 +123,7 @@ record GapRule(
                 || (gap.validUntil() == Positions.NONE && state.validUntil() < gap.position()));
     return !gap.hasGroup()
         && facts.wasWritten()
-        && state.validUntil() > gap.validUntil()
+        && state.validUntil() > gap.peakValidUntil()
         && !isReevaluated;
   }
 
@@ -128,6 +131,7 @@ record GapRule(
     return new Gap(
         isProvisional ? Stage.PROVISIONAL : Stage.OPEN,
         new Gap.Target(state.kind(), state.position()),
+        state.validUntil(),
         state.validUntil(),
         state.held().fingerprint(),
         state.held().position(),
@@ -165,13 +169,18 @@ record GapRule(
 
   private Gap updateGap(Gap gap, KeyState state, Stage stage, long stepNanos) {
     boolean isSameRecord = gap.hasRecordOf(state);
+    // Another source agent may know less about the same record.
+    long validUntil =
+        isSameRecord ? Math.max(gap.validUntil(), state.validUntil()) : state.validUntil();
+    // After a rewind, the versions that the key had reached are no longer due.
+    boolean isPeakDue = gap.peakValidUntil() < state.position();
     return new Gap(
         stage,
         gap.hasGroup()
             ? repairRule.advanceTarget(gap, state, mayBeHiddenVersion(gap, state))
             : RepairRule.followKey(gap, state),
-        // Another source agent may know less about the same record.
-        isSameRecord ? Math.max(gap.validUntil(), state.validUntil()) : state.validUntil(),
+        validUntil,
+        isPeakDue ? Math.max(gap.peakValidUntil(), validUntil) : validUntil,
         state.held().fingerprint(),
         state.held().position(),
         isKnownVersion(state) || (isSameRecord && gap.isOlderVersion()),

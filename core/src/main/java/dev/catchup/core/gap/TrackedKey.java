@@ -37,6 +37,7 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
             Gap.Stage.RESTORED,
             new Gap.Target(key.kind(), key.expectedPosition()),
             gap == null ? Positions.NONE : gap.validUntil(),
+            gap == null ? Positions.NONE : gap.peakValidUntil(),
             gap == null ? recordedFingerprint : gap.fingerprint(),
             gap == null ? key.foundPosition() : gap.heldPosition(),
             gap != null && gap.isOlderVersion(),

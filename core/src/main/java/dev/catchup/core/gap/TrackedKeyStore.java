@@ -39,7 +39,8 @@ final class TrackedKeyStore {
   private static final int GAP_HELD_POSITION = 12;
   private static final int SAVED_COLUMN_COUNT = 13;
   private static final int GAP_FIXED_NANOS = 13;
-  private static final int COLUMN_COUNT = 14;
+  private static final int GAP_PEAK_VALID_UNTIL = 14;
+  private static final int COLUMN_COUNT = 15;
 
   /** With the key ID, and the empty slots of the hash table. */
   static final long BYTES_PER_ROW = (COLUMN_COUNT + 2L) * Long.BYTES * 4 / 3;
@@ -144,6 +145,8 @@ final class TrackedKeyStore {
       for (int column = 0; column < SAVED_COLUMN_COUNT; column++) {
         store.table.setColumn(slot, column, input.readLong());
       }
+      store.table.setColumn(
+          slot, GAP_PEAK_VALID_UNTIL, store.table.getColumn(slot, GAP_VALID_UNTIL));
       long flags = store.table.getColumn(slot, FLAGS);
       CheckpointInput.checkValue(
           getOrdinal(flags, TYPE_SHIFT) < TYPES.length
@@ -202,6 +205,7 @@ final class TrackedKeyStore {
             table.getColumn(slot, GAP_POSITION),
             table.getColumn(slot, GAP_FIXED_NANOS)),
         table.getColumn(slot, GAP_VALID_UNTIL),
+        table.getColumn(slot, GAP_PEAK_VALID_UNTIL),
         table.getColumn(slot, GAP_FINGERPRINT),
         table.getColumn(slot, GAP_HELD_POSITION),
         (flags & IS_OLDER_VERSION) != 0,
@@ -235,6 +239,7 @@ final class TrackedKeyStore {
   private long writeGap(long slot, Gap gap) {
     table.setColumn(slot, GAP_POSITION, gap.position());
     table.setColumn(slot, GAP_VALID_UNTIL, gap.validUntil());
+    table.setColumn(slot, GAP_PEAK_VALID_UNTIL, gap.peakValidUntil());
     table.setColumn(slot, GAP_FINGERPRINT, gap.fingerprint());
     table.setColumn(slot, GAP_HELD_POSITION, gap.heldPosition());
     table.setColumn(slot, GAP_AGE, gap.ageNanos());

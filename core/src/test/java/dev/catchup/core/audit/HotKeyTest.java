@@ -11,6 +11,7 @@ import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +124,38 @@ class HotKeyTest {
 
     AuditResult result = rewriteHotKey(55, position -> replicateInsert(position + 1));
     assertThat(listConfirmed(result)).hasSize(isDeleted ? 0 : 1);
+  }
+
+  /** The last case alternates between an old version and content that no version explains. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 21, -1})
+  void confirmsAKeyThatAlternatesBetweenOldVersions(int otherValue) {
+    verifyWatermark();
+    IntStream.rangeClosed(20, 22).forEach(value -> fixture.skipWrite(HOT_KEY, value));
+    putHotKey(22);
+    fixture.runRounds(2);
+
+    AuditResult result = null;
+    for (int round = 0; round < 50; round++) {
+      putHotKey(round % 2 == 0 ? HOT_KEY : otherValue);
+      result = fixture.runRound();
+    }
+
+    assertThat(listConfirmed(result)).extracting(GapGroup::fromPosition).containsExactly(22L);
+  }
+
+  @Test
+  void confirmsNoKeyThatTrailsAReplayAfterARewind() {
+    verifyWatermark();
+    IntStream.range(20, 100).forEach(value -> fixture.skipWrite(HOT_KEY, value));
+    putHotKey(98);
+    fixture.runRounds(2);
+
+    for (int position = 21; position < 90; position++) {
+      fixture.copy.setWatermark(position);
+      putHotKey(position - 1);
+      assertThat(listConfirmed(fixture.runRound())).isEmpty();
+    }
   }
 
   private void verifyWatermark() {
