@@ -23,6 +23,7 @@
     <module>projection</module>
     <module>config</module>
     <module>protocol</module>
+    <module>connectors/support</module>
     <module>connectors/contract</module>
     <module>connectors/kafka</module>
     <module>connectors/rocksdb</module>
@@ -81,6 +82,11 @@
       <dependency>
         <groupId>dev.catchup</groupId>
         <artifactId>catchup-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.catchup</groupId>
+        <artifactId>catchup-connector-support</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

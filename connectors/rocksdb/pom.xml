@@ -20,6 +20,10 @@
       <artifactId>catchup-spi</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.catchup</groupId>
+      <artifactId>catchup-connector-support</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
     </dependency>

@@ -104,6 +104,8 @@ class ArchitectureTest {
         .matching("dev.catchup.connector.(*)..")
         .should()
         .notDependOnEachOther()
+        .ignoreDependency(
+            DescribedPredicate.alwaysTrue(), resideInAPackage("dev.catchup.connector.support.."))
         .check(PRODUCT_CLASSES);
   }
 

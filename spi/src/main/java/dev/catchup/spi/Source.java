@@ -34,8 +34,8 @@ public interface Source extends Checkable {
       throws IOException;
 
   /**
-   * Returns this source for one of {@code agentCount} source agents, which share the {@link
-   * ReadBudget} of each server. All readers of the result share that agent's part.
+   * Returns this source for one of {@code agentCount} source agents, which share the read budget of
+   * each server. All readers of the result share that agent's part.
    */
   default Source divideReadBudget(int agentCount) {
     return this;

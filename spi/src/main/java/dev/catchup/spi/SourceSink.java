@@ -175,7 +175,7 @@ public interface SourceSink {
   /**
    * States that a shard waits for a bulk read, until its next {@link #markSynchronized}.
    *
-   * @param detail the progress, as from {@link ReadBudget#describeProgress}
+   * @param detail the progress, as from the read budget
    */
   default void markRebuilding(int shard, String detail) {}
 

@@ -19,7 +19,7 @@ import dev.catchup.protocol.v1.InspectionServiceGrpc;
 import dev.catchup.protocol.v1.RecordKeyProto;
 import dev.catchup.protocol.v1.StoreServiceGrpc;
 import dev.catchup.spi.KeyId;
-import dev.catchup.spi.RecordLayout;
+import dev.catchup.spi.KeylessRow;
 import io.grpc.Channel;
 import io.grpc.stub.AbstractStub;
 import java.time.Duration;
@@ -55,7 +55,7 @@ public final class KeyExporter {
 
     /** Returns the copy's own ID of a row from which no key of the source can be derived. */
     public Optional<String> findStoredId() {
-      return findKeyText().flatMap(RecordLayout::findKeylessRowId);
+      return findKeyText().flatMap(KeylessRow::parseKey).map(KeylessRow::storedId);
     }
 
     public GapKind getKind() {

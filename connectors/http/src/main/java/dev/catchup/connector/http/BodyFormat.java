@@ -3,11 +3,11 @@ package dev.catchup.connector.http;
 import static dev.catchup.connector.http.RequestTemplate.SHARD_PLACEHOLDER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.catchup.connector.support.WatermarkValue;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.PartialWatermarksException;
-import dev.catchup.spi.WatermarkValue;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;

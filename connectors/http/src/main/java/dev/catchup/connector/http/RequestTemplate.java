@@ -1,10 +1,10 @@
 package dev.catchup.connector.http;
 
-import dev.catchup.spi.CredentialTransport;
+import dev.catchup.connector.support.http.CredentialTransport;
+import dev.catchup.connector.support.http.TrustedCertificates;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.Secrets;
-import dev.catchup.spi.TrustedCertificates;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

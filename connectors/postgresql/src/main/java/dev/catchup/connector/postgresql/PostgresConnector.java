@@ -2,11 +2,11 @@ package dev.catchup.connector.postgresql;
 
 import dev.catchup.connector.postgresql.copy.PostgresCopy;
 import dev.catchup.connector.postgresql.source.PostgresSource;
+import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.Options;
-import dev.catchup.spi.ReadBudget;
 import dev.catchup.spi.ShardStorage;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceConnector;

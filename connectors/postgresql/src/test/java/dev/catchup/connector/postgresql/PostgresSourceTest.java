@@ -8,7 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
 import dev.catchup.connector.contract.ServerProbe;
 import dev.catchup.connector.postgresql.server.Database;
-import dev.catchup.spi.CompositeKeys;
+import dev.catchup.connector.support.key.CompositeKeys;
 import dev.catchup.spi.InvalidKeyException;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceReader;

@@ -1,11 +1,11 @@
 package dev.catchup.connector.rocksdb;
 
 import dev.catchup.connector.rocksdb.key.KeyLayout;
+import dev.catchup.connector.support.WatermarkValue;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.Options;
-import dev.catchup.spi.WatermarkValue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;

@@ -2,10 +2,10 @@ package dev.catchup.connector.rocksdb;
 
 import dev.catchup.connector.rocksdb.key.KeyLayout;
 import dev.catchup.connector.rocksdb.key.KeySpace;
+import dev.catchup.connector.support.WatermarkValue;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.RowHasher;
-import dev.catchup.spi.WatermarkValue;
 import java.io.DataInput;
 import java.io.IOException;
 import java.nio.file.Path;

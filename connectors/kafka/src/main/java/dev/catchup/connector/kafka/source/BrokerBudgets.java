@@ -1,6 +1,6 @@
 package dev.catchup.connector.kafka.source;
 
-import dev.catchup.spi.ReadBudget;
+import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.SourceSink;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,8 +1,8 @@
 package dev.catchup.connector.lucene.file;
 
+import dev.catchup.connector.support.file.DirectIo;
+import dev.catchup.connector.support.file.PageCache;
 import dev.catchup.spi.CopyReader;
-import dev.catchup.spi.DirectIo;
-import dev.catchup.spi.PageCache;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;

@@ -1,11 +1,11 @@
 package dev.catchup.connector.lucene.options;
 
+import dev.catchup.connector.support.WatermarkValue;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.Positions;
-import dev.catchup.spi.WatermarkValue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package dev.catchup.connector.opensearch.document;
 
+import dev.catchup.connector.support.key.RecordLayout;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.Options;
-import dev.catchup.spi.RecordLayout;
 import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.ViewDefinition;
 import java.util.Collections;

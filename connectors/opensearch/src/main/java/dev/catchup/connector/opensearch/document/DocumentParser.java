@@ -2,8 +2,8 @@ package dev.catchup.connector.opensearch.document;
 
 import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.connector.opensearch.metadata.IndexSettings;
+import dev.catchup.connector.support.key.RecordLayout;
 import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.RecordLayout;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,10 +2,10 @@ package dev.catchup.connector.opensearch.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.catchup.spi.CredentialTransport;
+import dev.catchup.connector.support.http.CredentialTransport;
+import dev.catchup.connector.support.http.TrustedCertificates;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
-import dev.catchup.spi.TrustedCertificates;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;

@@ -1,7 +1,7 @@
 package dev.catchup.connector.postgresql.source;
 
 import dev.catchup.connector.postgresql.server.Database;
-import dev.catchup.spi.ReadBudget;
+import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.SourceSink;
 import java.io.InterruptedIOException;
 import java.time.Duration;

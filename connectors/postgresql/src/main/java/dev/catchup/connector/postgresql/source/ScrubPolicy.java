@@ -2,7 +2,7 @@ package dev.catchup.connector.postgresql.source;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.catchup.spi.ReadBudget;
+import dev.catchup.connector.support.pacing.ReadBudget;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 

@@ -4,7 +4,7 @@ import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.scan.RowCursor;
 import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.server.ServerStatus;
-import dev.catchup.spi.ReadBudget;
+import dev.catchup.connector.support.pacing.ReadBudget;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;

@@ -2,8 +2,8 @@ package dev.catchup.connector.postgresql.source;
 
 import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.table.CatalogVersions;
+import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.ReadBudget;
 import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.sql.SQLException;

@@ -3,7 +3,7 @@ package dev.catchup.connector.postgresql.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.catchup.spi.CompositeKeys;
+import dev.catchup.connector.support.key.CompositeKeys;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.InvalidKeyException;
 import java.io.IOException;

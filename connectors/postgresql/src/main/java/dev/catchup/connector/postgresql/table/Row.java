@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Utf8;
-import dev.catchup.spi.CompositeKeys;
+import dev.catchup.connector.support.key.CompositeKeys;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.catchup.connector.postgresql.watermark;
 
+import dev.catchup.connector.support.WatermarkValue;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.PartialWatermarksException;
-import dev.catchup.spi.WatermarkValue;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;

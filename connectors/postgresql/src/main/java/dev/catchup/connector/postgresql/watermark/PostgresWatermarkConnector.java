@@ -1,11 +1,11 @@
 package dev.catchup.connector.postgresql.watermark;
 
 import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.support.WatermarkValue;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.WatermarkConnector;
 import dev.catchup.spi.WatermarkSource;
-import dev.catchup.spi.WatermarkValue;
 import java.util.Optional;
 import java.util.Set;
 

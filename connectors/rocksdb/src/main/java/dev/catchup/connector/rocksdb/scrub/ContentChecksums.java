@@ -1,7 +1,7 @@
 package dev.catchup.connector.rocksdb.scrub;
 
-import dev.catchup.spi.DirectIo;
-import dev.catchup.spi.PageCache;
+import dev.catchup.connector.support.file.DirectIo;
+import dev.catchup.connector.support.file.PageCache;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;

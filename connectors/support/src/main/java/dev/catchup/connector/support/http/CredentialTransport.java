@@ -1,5 +1,7 @@
-package dev.catchup.spi;
+package dev.catchup.connector.support.http;
 
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.Options;
 import java.net.InetAddress;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,4 +1,4 @@
-package dev.catchup.spi;
+package dev.catchup.connector.support.file;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,4 +1,4 @@
-package dev.catchup.spi;
+package dev.catchup.connector.support.http;
 
 import java.io.IOException;
 import java.io.InputStream;

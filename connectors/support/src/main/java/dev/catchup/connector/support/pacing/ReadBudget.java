@@ -1,5 +1,7 @@
-package dev.catchup.spi;
+package dev.catchup.connector.support.pacing;
 
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.Options;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -68,7 +70,7 @@ public final class ReadBudget {
     return getDelayNanos() > 0;
   }
 
-  /** Formats the detail of {@link SourceSink#markRebuilding}; {@code subject} is what is read. */
+  /** Formats the detail of a shard that is rebuilding; {@code subject} is what is read. */
   public String describeProgress(String subject, double readFraction) {
     return "it has read %d%% of %s; the source's option %s=%d limits the speed"
         .formatted(

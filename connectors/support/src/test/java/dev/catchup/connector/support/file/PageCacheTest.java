@@ -1,4 +1,4 @@
-package dev.catchup.spi;
+package dev.catchup.connector.support.file;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;

@@ -1,4 +1,4 @@
-package dev.catchup.spi;
+package dev.catchup.connector.support.key;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,7 +1,13 @@
-package dev.catchup.spi;
+package dev.catchup.connector.support.key;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.KeylessRow;
+import dev.catchup.spi.Options;
+import dev.catchup.spi.RowAccessors;
+import dev.catchup.spi.SourceSchema;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +33,6 @@ public final class RecordLayout {
   private static final String TEMPLATE_OPTION = "key_template";
   private static final String SHARD_PLACEHOLDER = "_shard";
   private static final Pattern SHARD_NUMBER = Pattern.compile("\\d{1,9}(\\.0*)?");
-
-  /** Names a row from which no key derives, so that it is unexpected whatever its ID is. */
-  private static final String KEYLESS_PREFIX = "(row without a key) ";
 
   private final String keyOption;
   private final List<String> keyMembers;
@@ -152,7 +155,7 @@ public final class RecordLayout {
     Map<String, String> valuesByName = values.isEmpty() ? Map.of() : nameValues(values);
     return new Identity(
         valuesByName.isEmpty()
-            ? KEYLESS_PREFIX + storedId
+            ? new KeylessRow(storedId).formatKey()
             : new String(
                 CompositeKeys.joinValues(keyNames.stream().map(valuesByName::get).toList()), UTF_8),
         parseShard(valuesByName.getOrDefault(SHARD_PLACEHOLDER, shard)));
@@ -171,9 +174,7 @@ public final class RecordLayout {
 
   /** Returns the ID in the store if {@code key} is the placeholder for a row without a key. */
   public static Optional<String> findKeylessRowId(String key) {
-    return key.startsWith(KEYLESS_PREFIX)
-        ? Optional.of(key.substring(KEYLESS_PREFIX.length()))
-        : Optional.empty();
+    return KeylessRow.parseKey(key).map(KeylessRow::storedId);
   }
 
   /** Returns the values of {@link #getKeyMembers} in a row of {@code key}, as a composite key. */

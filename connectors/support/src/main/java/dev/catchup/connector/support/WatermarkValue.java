@@ -1,5 +1,8 @@
-package dev.catchup.spi;
+package dev.catchup.connector.support;
 
+import dev.catchup.spi.InvalidOptionException;
+import dev.catchup.spi.Options;
+import dev.catchup.spi.Positions;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
