@@ -162,7 +162,7 @@ tests:
       - {series: 'catchup_node_config_rejected{job="catchup", instance="b", node="copy-0"}', values: 1x5 0x5}
       - {series: 'catchup_node_certificate_expiry_timestamp_seconds{job="catchup", instance="a", node="copy-0"}', values: 864000x5}
       - {series: 'catchup_node_certificate_expiry_timestamp_seconds{job="catchup", instance="a", node="copy-1"}', values: 8640000x5}
-      - {series: 'catchup_node_version{job="catchup", instance="a", node="copy-0", version="first_release"}', values: 1x400}
+      - {series: 'catchup_node_version{job="catchup", instance="a", node="copy-0", version="0.2.0"}', values: 1x400}
       - {series: 'catchup_node_version{job="catchup", instance="a", node="copy-1", version="2"}', values: 1x400}
       - {series: 'catchup_node_version{job="catchup", instance="b", node="copy-1", version="2"}', values: 1x400}
     alert_rule_test:

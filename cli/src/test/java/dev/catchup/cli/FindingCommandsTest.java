@@ -250,6 +250,18 @@ class FindingCommandsTest extends ClusterTestBase {
     assertThat(cluster.runCommand("throttle").output()).contains("not throttled");
   }
 
+  @Test
+  void saysThatAnUnconfirmedNoteMayBeStored() throws IOException {
+    try (FakeMonitor monitor = new FakeMonitor(503, "{\"error\": \"timeout\"}")) {
+      CommandResult result =
+          CommandResult.runCommand(
+              "findings", "ack", "f-1", "--note=a", "--url=" + monitor.getUrl());
+
+      assertThat(result.exitCode()).isEqualTo(3);
+      assertThat(result.errorOutput()).contains("The note may be stored", "findings show f-1");
+    }
+  }
+
   private static long countRecords(CommandResult result) {
     return parseJson(result.output()).findValues("record_count").stream()
         .mapToLong(JsonNode::asLong)

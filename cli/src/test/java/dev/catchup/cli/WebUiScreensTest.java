@@ -103,6 +103,39 @@ class WebUiScreensTest extends ClusterTestBase {
   }
 
   @Test
+  void storesEqualNotesAndRepeatsAnUnconfirmedOneOnce() throws IOException {
+    cluster.skipWrite(0, "skipped");
+    startAndOpenPage("#/findings");
+    browser.clickText("f-1");
+    browser.findElement("[name=author]").sendKeys("ada");
+    for (String text : List.of("Repair started", "Repair paused", "Repair started")) {
+      submitNote(text, "Saved.");
+    }
+    // The monitor handles the next POST, but its reply times out.
+    browser.driver.executeScript(
+        """
+        const original = fetch;
+        window.fetch = async (url, options) => {
+          const response = await original(url, options);
+          if (options.method !== 'POST') return response;
+          window.fetch = original;
+          throw new DOMException('signal timed out', 'TimeoutError');
+        };
+        """);
+
+    submitNote("Repair done", "The note may be stored");
+    assertThat(browser.getText(".note-form")).doesNotContain("Not saved");
+    browser.clickText("Acknowledge");
+    browser.waitForText(".note-form", "Saved.");
+
+    assertThat(
+            parseJson(cluster.runCommand("findings", "show", "f-1", "--json").output())
+                .get("notes")
+                .findValuesAsString("text"))
+        .containsExactly("Repair started", "Repair paused", "Repair started", "Repair done");
+  }
+
+  @Test
   void explainsRecordsInPlainWords() throws IOException {
     long position = cluster.replicateWrite(0, "changed", DOCUMENT);
     cluster.replica.putRecord(0, "changed", DOCUMENT.replace("confidential", "other"), position);

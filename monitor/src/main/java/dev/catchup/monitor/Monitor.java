@@ -72,9 +72,7 @@ public final class Monitor implements AutoCloseable {
             state, checkpointer.getRestoredLagOnsets(), checkpointer.getRestoredTimeMillis());
     nodeEndpoint = replicaContext.nodeEndpoint;
     nodes = new NodeRegistry(initialConfig, node.name(), nodeEndpoint, transport);
-    OperatorContext operator =
-        new OperatorContext(
-            config::get, state, log, agents, transport, nodes::hasFirstReleaseMonitor);
+    OperatorContext operator = new OperatorContext(config::get, state, log, agents, transport);
     try {
       apiServer = ApiServer.start(node, config::get, state, log, lagRecorder, nodes, operator);
     } catch (IOException | RuntimeException e) {
@@ -83,7 +81,7 @@ public final class Monitor implements AutoCloseable {
       log.close();
       throw e;
     }
-    proposer = Proposer.start(state, log, nodes::hasFirstReleaseMonitor);
+    proposer = Proposer.start(state, log);
     collector =
         new Collector(transport, state, replicaContext.reachedAgents, proposer::signalChange);
     collector.applyConfig(initialConfig);

@@ -142,6 +142,7 @@ paths:
       summary: Records a note on an open finding
       parameters:
         - $ref: '#/components/parameters/FindingId'
+        - {name: Idempotency-Key, in: header, schema: {type: string}, description: Requests with the same key and body add one note}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/AcknowledgeRequest'}}}
@@ -729,7 +730,7 @@ components:
         address: {type: string}
         state: {type: string, enum: [up, down, unknown]}
         response_age_seconds: {$ref: '#/components/schemas/Seconds'}
-        first_release: {type: boolean, description: The node is up but too old to report anything else}
+        first_release: {type: boolean, deprecated: true, description: Always false}
         version: {type: [string, 'null']}
         uptime_seconds: {$ref: '#/components/schemas/Seconds'}
         certificate_expires_at: {$ref: '#/components/schemas/Time'}

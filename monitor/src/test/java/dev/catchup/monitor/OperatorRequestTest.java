@@ -31,7 +31,23 @@ class OperatorRequestTest extends ClusterFixture {
   }
 
   @Test
-  void storesARepeatedNoteOnceAndAtMostOneHundred() throws Exception {
+  void identifiesARepeatedNoteOnlyByItsIdempotencyKey() throws Exception {
+    startCluster(1);
+    openFinding(0, 1);
+    List<String> texts = List.of("started", "paused", "started", "started");
+
+    for (int index : List.of(0, 1, 2, 0, 3, 3)) {
+      waitUntilAsserted(
+          () ->
+              assertThat(cluster.addNote(0, "f-1", texts.get(index), "key-" + index))
+                  .isEqualTo(200));
+    }
+
+    assertThat(cluster.listNotes(0, "f-1")).isEqualTo(texts);
+  }
+
+  @Test
+  void storesARepeatedRequestOnceAndAtMostOneHundredNotes() throws Exception {
     startCluster(1);
     openFinding(0, 1);
     for (String text : List.of("first", "second", "first")) {

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -218,14 +217,15 @@ final class TestCluster implements AutoCloseable {
     return new Response(response.statusCode(), JsonMapper.shared().readTree(response.body()));
   }
 
-  /** Returns the status code. */
+  /** Returns the status code. A call with the same {@code text} repeats the request. */
   int addNote(int index, String findingId, String text) throws IOException, InterruptedException {
-    return post(
-            index,
-            "/api/v1/findings/" + findingId + "/ack",
-            "{\"note\": \"" + text + "\"}",
-            UUID.randomUUID().toString())
-        .statusCode();
+    return addNote(index, findingId, text, "note");
+  }
+
+  int addNote(int index, String findingId, String text, String idempotencyKey)
+      throws IOException, InterruptedException {
+    String path = "/api/v1/findings/" + findingId + "/ack";
+    return post(index, path, "{\"note\": \"" + text + "\"}", idempotencyKey).statusCode();
   }
 
   List<String> listNotes(int index, String findingId) throws IOException, InterruptedException {

@@ -24,11 +24,7 @@ public record Annotation(long grewAtMillis, List<Note> notes) {
     notes = List.copyOf(notes);
   }
 
-  /** Ignores a repetition of the newest note, so that a client may retry its request. */
   public Annotation appendNote(Note note) {
-    boolean isRepeated = !notes.isEmpty() && notes.getLast().hasSameContent(note);
-    return isRepeated
-        ? this
-        : new Annotation(grewAtMillis, Stream.concat(notes.stream(), Stream.of(note)).toList());
+    return new Annotation(grewAtMillis, Stream.concat(notes.stream(), Stream.of(note)).toList());
   }
 }

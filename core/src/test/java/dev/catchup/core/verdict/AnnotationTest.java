@@ -42,6 +42,7 @@ class AnnotationTest {
                 40,
                 List.of(
                     new Annotation.Note(20, "ada", "resync is running"),
+                    new Annotation.Note(21, "ada", "resync is running"),
                     new Annotation.Note(22, "bo", "half done"))));
     assertThat(restored.getThrottles().listThrottles()).containsExactly(throttle);
   }

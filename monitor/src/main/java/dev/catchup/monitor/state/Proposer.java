@@ -21,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,20 +42,17 @@ public final class Proposer implements AutoCloseable {
 
   private final SharedState state;
   private final ReplicatedLog log;
-  private final BooleanSupplier hasFirstReleasePeer;
   private final Thread thread =
       Thread.ofPlatform().name("proposer").daemon().unstarted(this::runProposals);
   private long addressCheckNanos = System.nanoTime() - ADDRESS_INTERVAL.toNanos();
 
-  private Proposer(SharedState state, ReplicatedLog log, BooleanSupplier hasFirstReleasePeer) {
-    this.hasFirstReleasePeer = hasFirstReleasePeer;
+  private Proposer(SharedState state, ReplicatedLog log) {
     this.state = state;
     this.log = log;
   }
 
-  public static Proposer start(
-      SharedState state, ReplicatedLog log, BooleanSupplier hasFirstReleasePeer) {
-    Proposer proposer = new Proposer(state, log, hasFirstReleasePeer);
+  public static Proposer start(SharedState state, ReplicatedLog log) {
+    Proposer proposer = new Proposer(state, log);
     proposer.thread.start();
     return proposer;
   }
@@ -176,16 +172,12 @@ public final class Proposer implements AutoCloseable {
   }
 
   private Optional<Batch> planBatch(Optional<Settings> sharedSettings) {
-    // The first release would apply a merge without its notes, and keep that state in its snapshot.
-    boolean mayMerge = !hasFirstReleasePeer.getAsBoolean();
     return state.compute(
-        locked -> {
-          locked.setMayMerge(mayMerge);
-          return locked.planBatch(
-              EvidenceClock.SYSTEM.readNanos(),
-              System.currentTimeMillis(),
-              sharedSettings.isPresent()
-                  && locked.findUncommittedSettings().equals(sharedSettings));
-        });
+        locked ->
+            locked.planBatch(
+                EvidenceClock.SYSTEM.readNanos(),
+                System.currentTimeMillis(),
+                sharedSettings.isPresent()
+                    && locked.findUncommittedSettings().equals(sharedSettings)));
   }
 }
