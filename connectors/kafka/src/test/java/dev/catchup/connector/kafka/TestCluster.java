@@ -20,7 +20,9 @@ import org.apache.kafka.common.utils.Utils;
 
 /**
  * Kafka brokers in child processes on loopback. Broker 0 is also the only controller. Each has a
- * second listener for SASL over TLS. The log cleaner of broker 2 runs only at its start.
+ * second listener for SASL over TLS. The log cleaner of broker 2 runs only at its start. The
+ * controller fences a broker after 6 s, but the settings of broker 1 state 2 s, from which a reader
+ * derives its lease.
  */
 public final class TestCluster implements AutoCloseable {
   private static final String PASSWORD = "test-password";
@@ -156,7 +158,7 @@ public final class TestCluster implements AutoCloseable {
         ssl.keystore.password=%s
         offsets.topic.num.partitions=1
         offsets.topic.replication.factor=1
-        broker.session.timeout.ms=6000
+        broker.session.timeout.ms=%d
         broker.heartbeat.interval.ms=500
         log.cleaner.backoff.ms=%d
         log.initial.task.delay.ms=500
@@ -183,6 +185,7 @@ public final class TestCluster implements AutoCloseable {
                 formatLogin("user_auditor"),
                 getKeyStore(),
                 PASSWORD,
+                id == 1 ? 2000 : 6000,
                 id == 2 ? Integer.MAX_VALUE : 100);
     return Files.writeString(getConfigFile(id), config).toString();
   }

@@ -1,10 +1,14 @@
 package dev.catchup.connector.kafka.client;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientRequest;
 import org.apache.kafka.clients.ClientUtils;
@@ -17,15 +21,19 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.DescribeQuorumRequest;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -38,6 +46,9 @@ import org.apache.kafka.common.utils.internals.LogContext;
 public final class BatchClient implements AutoCloseable {
   /** The last version that names topics, and so also works on brokers without topic IDs. */
   private static final short MAX_FETCH_VERSION = 12;
+
+  private static final String SESSION_TIMEOUT_NAME = "broker.session.timeout.ms";
+  private static final String HEARTBEAT_INTERVAL_NAME = "broker.heartbeat.interval.ms";
 
   private final ConsumerConfig config;
   private final int timeoutMillis;
@@ -119,24 +130,56 @@ public final class BatchClient implements AutoCloseable {
 
   /**
    * Returns whether {@code broker} reaches the active controller, to which it must forward the
-   * request. A denied authorization is the controller's answer too. A cluster without KRaft has no
-   * such request, and is trusted.
+   * request. A cluster without KRaft has no such request, and is trusted.
    */
-  public boolean isControllerReachable(Node broker) {
+  public boolean isControllerReachable(Node broker) throws IOException {
     try {
-      return sendRequest(
+      return isAnswerOfController(
+          sendRequest(
               broker,
               new DescribeQuorumRequest.Builder(
-                  DescribeQuorumRequest.singletonRequest(Topic.CLUSTER_METADATA_TOPIC_PARTITION)))
-          .errorCounts()
-          .keySet()
-          .stream()
-          .noneMatch(error -> error.exception() instanceof RetriableException);
+                  DescribeQuorumRequest.singletonRequest(Topic.CLUSTER_METADATA_TOPIC_PARTITION))));
     } catch (UnsupportedVersionException _) {
       return true;
-    } catch (IOException _) {
-      return false;
     }
+  }
+
+  /**
+   * Returns how long the session of {@code broker} lasts at least after it has lost the controller,
+   * by its own settings. Returns empty if the principal may not read those.
+   */
+  public Optional<Duration> findMinSessionDuration(Node broker) throws IOException {
+    DescribeConfigsRequestData request = new DescribeConfigsRequestData();
+    request
+        .resources()
+        .add(
+            new DescribeConfigsRequestData.DescribeConfigsResource()
+                .setResourceType(ConfigResource.Type.BROKER.id())
+                .setResourceName(broker.idString())
+                .setConfigurationKeys(List.of(SESSION_TIMEOUT_NAME, HEARTBEAT_INTERVAL_NAME)));
+    DescribeConfigsResponse response =
+        (DescribeConfigsResponse) sendRequest(broker, new DescribeConfigsRequest.Builder(request));
+    Map<String, Duration> durations =
+        response.data().results().stream()
+            .flatMap(result -> result.configs().stream())
+            .filter(entry -> entry.value() != null)
+            .collect(
+                Collectors.toMap(
+                    entry -> entry.name(),
+                    entry -> Duration.ofMillis(Long.parseLong(entry.value()))));
+    return Optional.ofNullable(durations.get(SESSION_TIMEOUT_NAME))
+        .map(
+            timeout ->
+                timeout.minus(durations.getOrDefault(HEARTBEAT_INTERVAL_NAME, Duration.ZERO)));
+  }
+
+  /**
+   * Only the controller denies an authorization. Any other error may be the broker's own, such as
+   * {@code UNKNOWN_SERVER_ERROR} when it cannot authenticate to the controller.
+   */
+  static boolean isAnswerOfController(AbstractResponse response) {
+    return EnumSet.of(Errors.NONE, Errors.CLUSTER_AUTHORIZATION_FAILED)
+        .containsAll(response.errorCounts().keySet());
   }
 
   /** Returns the most that one response holds for one partition. */

@@ -1,5 +1,6 @@
 package dev.catchup.connector.kafka.source;
 
+import com.google.common.collect.Maps;
 import dev.catchup.connector.kafka.client.BatchClient;
 import dev.catchup.connector.kafka.client.CleanupPolicy;
 import dev.catchup.connector.kafka.client.Completions;
@@ -95,6 +96,7 @@ final class HeadRequests implements AutoCloseable {
   void applyResponses(CleanupPolicy policy, SourceSink sink) {
     Map<Admin, Long> connectionCounts = new HashMap<>();
     Map<Node, IOException> failuresByLeader = new HashMap<>();
+    List<Response> disconnections = new ArrayList<>();
     for (Response response : responses) {
       PartitionLog log = response.log();
       Request request = response.request();
@@ -104,16 +106,15 @@ final class HeadRequests implements AutoCloseable {
       awaitedLogs.remove(log);
       if (response.failure() instanceof FencedLeaderEpochException) {
         // The leader has changed. The next read asks again, with new metadata.
-        client.disconnectLeader(request.leader(), request.admin());
+        disconnections.add(response);
         failedLogs.add(log);
         continue;
       }
       if (response.head() == null) {
         if (response.failure() instanceof TimeoutException) {
-          client.disconnectLeader(request.leader(), request.admin());
+          disconnections.add(response);
         }
-        reportFailure(
-            log, "broker " + request.leader().id() + " gave no head: " + response.failure(), sink);
+        reportMissingHead(log, response, sink);
         continue;
       }
       Connection connection =
@@ -128,11 +129,39 @@ final class HeadRequests implements AutoCloseable {
       }
     }
     responses.clear();
+    disconnections.forEach(response -> disconnectLeader(response, sink));
   }
 
   @Override
   public void close() {
     client.close();
+  }
+
+  /**
+   * Closes the client that gave {@code response}, and forgets its other requests. They would fail
+   * because of the closing, which says nothing about the broker.
+   */
+  private void disconnectLeader(Response response, SourceSink sink) {
+    Admin admin = response.request().admin();
+    for (PartitionLog log :
+        List.copyOf(
+            Maps.filterValues(pendingRequests, request -> request.admin().equals(admin))
+                .keySet())) {
+      pendingRequests.remove(log);
+      awaitedLogs.remove(log);
+      failedLogs.add(log);
+      if (response.failure() instanceof TimeoutException) {
+        reportMissingHead(log, response, sink);
+      }
+    }
+    client.disconnectLeader(response.request().leader(), admin);
+  }
+
+  private void reportMissingHead(PartitionLog log, Response response, SourceSink sink) {
+    reportFailure(
+        log,
+        "broker " + response.request().leader().id() + " gave no head: " + response.failure(),
+        sink);
   }
 
   /** Returns whether {@code head} is of the log that was read. A failing leader is asked once. */

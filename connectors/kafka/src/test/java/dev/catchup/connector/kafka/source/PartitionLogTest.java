@@ -23,12 +23,12 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 
 class PartitionLogTest {
-  private static final TopicPartition PARTITION = new TopicPartition("documents", 0);
+
   private static final CleanupPolicy POLICY =
       new CleanupPolicy(false, true, Duration.ZERO, Duration.ZERO);
 
   private final RecordingSourceSink sink = new RecordingSourceSink();
-  private final PartitionLog log = createLog();
+  private final PartitionLog log = createLog(0);
 
   @Test
   void forgetsOpenTransactionThatNewLeaderLacks() throws IOException {
@@ -52,20 +52,21 @@ class PartitionLogTest {
     log.acceptHead(new Head(0, highWatermark, 0, leaderEpoch, System.nanoTime()), 0, POLICY, sink);
   }
 
-  private static PartitionLog createLog() {
+  static PartitionLog createLog(int shard) {
+    TopicPartition partition = new TopicPartition("documents", shard);
     MapOptions options =
-        new MapOptions(Map.of("bootstrap_servers", "127.0.0.1:1", "topic", PARTITION.topic()));
+        new MapOptions(Map.of("bootstrap_servers", "127.0.0.1:1", "topic", partition.topic()));
     RecordFormat format = RecordFormat.parseOptions(options);
     return new PartitionLog(
-        PARTITION,
+        partition,
         "topic-id",
-        new TopicConsumer(_ -> new MockConsumer<>("none"), Set.of(PARTITION)),
+        new TopicConsumer(_ -> new MockConsumer<>("none"), Set.of(partition)),
         format,
         new EntryWriter(
-            0,
+            shard,
             format,
             new RecordFetcher(new KafkaSettings(options), "unused"),
             new TableTruncations(),
-            new ColumnTracker(false, new StatedColumns(), Uuid.ZERO_UUID, 0)));
+            new ColumnTracker(false, new StatedColumns(), Uuid.ZERO_UUID, shard)));
   }
 }

@@ -381,9 +381,7 @@ abstract class ReplicatedTopicCases {
     String newLeader = Splitter.on(',').splitToList(cluster.getBootstrapServers()).get(2);
     try (SourceReader reader = openReader(Map.of())) {
       ShardState shard = sink.readToHead(reader, 0);
-      // The lease and the broker's session both last 6 s. Only a read renews the lease, so this
-      // pause makes it end before the election, which the reader would follow without a failure.
-      Thread.sleep(Duration.ofSeconds(2));
+
       try (var _ = cluster.getControllerProxy().stallRequests()) {
         sink.readUntil(reader, () -> shard.unavailableDetail != null);
         assertThat(shard.unavailableDetail).contains("controller quorum");
