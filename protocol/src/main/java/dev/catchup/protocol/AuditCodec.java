@@ -89,6 +89,7 @@ public final class AuditCodec {
               .setHistoryId(start.historyId())
               .setIsPositionless(start.isPositionless())
               .setHasMissedWrites(start.hasMissedWrites())
+              .setFirstPosition(start.firstPosition())
               .setAnchor(encodeAnchor(start.anchor())));
     }
     proto.setRequest(KeyStateCodec.encodeRequest(snapshot.request()));
@@ -107,7 +108,8 @@ public final class AuditCodec {
                 start.getHistoryId(),
                 start.getIsPositionless(),
                 start.getHasMissedWrites(),
-                decodeAnchor(start.getAnchor()))
+                decodeAnchor(start.getAnchor()),
+                start.getFirstPosition())
             : null,
         proto.getWatermark(),
         decodeFrontier(proto),

@@ -23,6 +23,13 @@ public interface CopySink {
   void setWatermark(int shard, long position);
 
   /**
+   * States that the shard is a log, from which retention has removed the entries below {@code
+   * position}. A key whose latest entry is among them must have no row. The statement lapses with
+   * {@link #resetShard}, and a resumed reader repeats it.
+   */
+  default void setFirstPosition(int shard, long position) {}
+
+  /**
    * Returns the watermark that the sink holds, or {@link Positions#NONE}. It may come from a
    * checkpoint whose reader's part is outdated.
    */

@@ -133,6 +133,10 @@ public final class AuditedShard {
     }
   }
 
+  synchronized void setFirstPosition(long position) {
+    session.setFirstPosition(position);
+  }
+
   synchronized long getStoredWatermark() {
     return session.getStoredWatermark();
   }

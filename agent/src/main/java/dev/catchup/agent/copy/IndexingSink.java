@@ -62,6 +62,11 @@ sealed class IndexingSink implements CopySink permits PlacedRecords {
   }
 
   @Override
+  public void setFirstPosition(int shard, long position) {
+    shardsByNumber[shard].setFirstPosition(position);
+  }
+
+  @Override
   public long getWatermark(int shard) {
     return shardsByNumber[shard].getStoredWatermark();
   }

@@ -73,7 +73,7 @@ public final class AuditSession {
   private final LagMeter applierLagMeter;
   private final LogAnchors anchors;
   private final ExpiryRule expiry;
-  private ProblemFinder problems;
+
   private final LogChecks logChecks = new LogChecks();
   private final WatermarkHistory watermarks = new WatermarkHistory();
   private Map<KeyId, SentState> sentStates = new HashMap<>();
@@ -111,7 +111,7 @@ public final class AuditSession {
     this.policy = policy;
     keyShare = keyLimit.new Share();
     expiry = new ExpiryRule(policy.ttlClockTolerance());
-    problems = new ProblemFinder(source, policy);
+
     lagMeter = new LagMeter(source);
     applierLagMeter = new LagMeter(source);
     anchors = new LogAnchors(source, policy.projection());
@@ -133,7 +133,7 @@ public final class AuditSession {
         return false;
       }
       policy = newPolicy;
-      problems = new ProblemFinder(source, newPolicy);
+
       isSettled = false;
     }
     return true;
@@ -180,7 +180,6 @@ public final class AuditSession {
         .map(KeyState::getKey);
   }
 
-  /** Returns the number of keys that the model holds on the heap. */
   int getDeviationCount() {
     return model == null ? 0 : model.getDeviations().size();
   }
@@ -336,7 +335,7 @@ public final class AuditSession {
         policy.projection(),
         isLocated ? Math.min(Math.max(watermark, heldPosition), head) : head,
         start != null && start.isPositionless(),
-        AuditScope.create(source, policy),
+        AuditScope.create(source, policy, start == null ? 0 : start.firstPosition()),
         expiry);
   }
 
@@ -376,7 +375,7 @@ public final class AuditSession {
   }
 
   private long getScopePosition(Round current) {
-    return Math.max(source.getScopePosition(), current.model().getScope().trimmedPosition());
+    return Math.max(source.getScopePosition(), current.model().getScope().getFirstPosition());
   }
 
   private long getKeyLimit(Round current) {
@@ -424,7 +423,8 @@ public final class AuditSession {
     lastVerifiedPosition = reporter.findVerifiedPosition(context.head());
     keyShare.setUsedCount(Math.max(differingCount, getDeviationCount()));
     exactModelHead = reporter.isModelExact() ? context.head() : Positions.NONE;
-    Progress progress = measureProgress(current, watermark);
+    ProblemFinder problems = new ProblemFinder(source, policy, evaluated.getScope());
+    Progress progress = measureProgress(current, watermark, problems);
     examineBacklog(evaluated, reporter, progress);
     // Behind the history, the remaining differences may all be lag.
     boolean hasOverflow = isAtKeyLimit && source.getHistoryFloor() <= evaluator.minThreshold();
@@ -470,7 +470,7 @@ public final class AuditSession {
     }
   }
 
-  private Progress measureProgress(Round current, long watermark) {
+  private Progress measureProgress(Round current, long watermark, ProblemFinder problems) {
     RoundContext context = current.context();
     long verified = problems.isTrimmedWithoutScope() ? Positions.NONE : lastVerifiedPosition;
     CopyModel exact = verified == Positions.NONE ? null : current.model();

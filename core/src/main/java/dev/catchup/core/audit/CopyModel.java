@@ -75,7 +75,7 @@ final class CopyModel {
     history = source.getHistory();
     cursor = Math.max(position, source.getHistoryFloor());
     nextEntry = history.findIndexAbove(cursor);
-    source.scanRecordsAsOf(cursor, projection, adaptVisitor(digests));
+    source.scanRecordsAsOf(cursor, projection, scope.applyRetention(adaptVisitor(digests)));
   }
 
   /** Returns false once the history no longer reaches back to the cursor. */
@@ -264,7 +264,7 @@ final class CopyModel {
 
   void scanRecords(RecordVisitor target, Runnable yieldPoint) {
     RecordVisitor visitor = adaptVisitor(target);
-    source.scanRecordsAsOf(cursor, projection, visitor);
+    source.scanRecordsAsOf(cursor, projection, scope.applyRetention(visitor));
     for (Deviation deviation : deviations.values()) {
       yieldPoint.run();
       visitDeviation(deviation, visitor);
@@ -338,7 +338,7 @@ final class CopyModel {
   }
 
   private Deviation createDeviation(KeyId key, SourceVersion version) {
-    return new Deviation(key, version, isPositionless, scope, expiry);
+    return new Deviation(key, scope.applyRetention(version), isPositionless, scope, expiry);
   }
 
   private boolean hasEntryThrough(long position) {
@@ -357,11 +357,11 @@ final class CopyModel {
   private @Nullable Deviation passEntry(boolean isInFrontier) {
     long entry = nextEntry++;
     KeyId key = getKey(entry);
-    SourceVersion version = source.getEntryVersion(entry, projection);
+    SourceVersion version = scope.applyRetention(source.getEntryVersion(entry, projection));
     boolean isHeld = isInFrontier && version.fingerprint() != ABSENT;
     Deviation deviation = deviations.get(key);
     if (deviation == null) {
-      SourceVersion replaced = source.getReplacedVersion(entry, projection);
+      SourceVersion replaced = scope.applyRetention(source.getReplacedVersion(entry, projection));
       if (isHeld && !offloadedKeys.containsKey(key)) {
         replaceRecord(
             key,

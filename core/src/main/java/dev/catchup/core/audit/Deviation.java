@@ -173,15 +173,18 @@ final class Deviation {
 
   private void recordMatch(SourceVersion version) {
     previousLogCheck = null;
-    isTrimmedVersion = scope.isTrimmed(version);
-    isWrittenVersion = version.isWritten() && !isTrimmedVersion;
+    isTrimmedVersion = scope.isTrimmed(scope.applyRetention(version));
+    isWrittenVersion =
+        version.isWritten() && !isTrimmedVersion && !scope.isRemovedFromCopy(version);
     isExpiredMatch =
         heldFingerprint != Fingerprints.ABSENT && version.fingerprint() == Fingerprints.ABSENT;
   }
 
   private boolean matchesContent(SourceVersion version) {
     // The trimmed part of a log may have written anything.
-    return expiry.areEquivalent(heldFingerprint, version.fingerprint()) || scope.isTrimmed(version);
+    SourceVersion expected = scope.applyRetention(version);
+    return expiry.areEquivalent(heldFingerprint, expected.fingerprint())
+        || scope.isTrimmed(expected);
   }
 
   private void finishWithoutMatch(

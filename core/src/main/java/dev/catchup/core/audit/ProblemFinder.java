@@ -10,9 +10,10 @@ import dev.catchup.spi.Positions;
 import org.jspecify.annotations.Nullable;
 
 /** Tells why a round cannot prove a copy correct, apart from its gaps. */
-record ProblemFinder(SourceShard source, ViewPolicy policy) {
+record ProblemFinder(SourceShard source, ViewPolicy policy, AuditScope scope) {
   boolean isTrimmedWithoutScope() {
-    return source.getFirstPosition() > 0 && !policy.isScopeRetained();
+    return source.getFirstPosition() > 0
+        && !AuditScope.isRetained(policy, scope.copyFirstPosition());
   }
 
   @Nullable Problem findProblem(

@@ -53,6 +53,7 @@ public final class CopySession {
       long maxVerifiedPosition,
       boolean hasUnreadReplica,
       long listedPosition,
+      long firstPosition,
       Digest root) {}
 
   private static final int MAX_REPEATED_WRITE_COUNT = 4096;
@@ -70,6 +71,7 @@ public final class CopySession {
   private boolean hasUnreadableRows;
   private long storedWatermark = Positions.NONE;
   private long tentativeWatermark = Positions.NONE;
+  private long firstPosition;
   private boolean areWritesOrdered;
   private @Nullable String selectionProblem;
   private long historyFloor = Positions.BEFORE_FIRST;
@@ -117,6 +119,11 @@ public final class CopySession {
     areWritesOrdered = isOrdered;
   }
 
+  /** See {@link SessionStart#firstPosition}. A change starts a new session. */
+  public void setFirstPosition(long position) {
+    firstPosition = position;
+  }
+
   /** Returns whether the index has a record although the stored watermark precedes every entry. */
   public boolean holdsUnclaimedRecords() {
     return storedWatermark == Positions.BEFORE_FIRST
@@ -133,6 +140,7 @@ public final class CopySession {
     index.clear();
     storedWatermark = Positions.NONE;
     tentativeWatermark = Positions.NONE;
+    firstPosition = 0;
     hasUnreadableRows = false;
   }
 
@@ -167,7 +175,8 @@ public final class CopySession {
             || isPositionless != index.isPositionless()
             || (round != null && round.read().hasStoredWatermark() != hasStoredWatermark);
     hasMissedWrites |= !hasSeenEveryWrite;
-    boolean isStarting = isNewState || !isEvaluated;
+    boolean isStarting =
+        isNewState || !isEvaluated || (summary != null && summary.firstPosition() != firstPosition);
     // A new session needs the writes only to continue an inference.
     boolean sendsWrites = !isStarting || !(isNewState || hasStoredWatermark);
     round =
@@ -213,6 +222,7 @@ public final class CopySession {
             maxVerifiedPosition,
             decidedKeys != null,
             listedPosition,
+            firstPosition,
             index.getDigests().computeRoot());
     boolean isRepeated =
         !isStarting && summary.equals(previous) && changes.isEmpty() && table.isEmpty();
@@ -337,7 +347,8 @@ public final class CopySession {
         table.getHistoryId(),
         isPositionless,
         hasMissedWrites,
-        table.getAnchor());
+        table.getAnchor(),
+        firstPosition);
   }
 
   private long findVisiblePosition(long watermark) {
