@@ -6,7 +6,7 @@
 
   <groupId>dev.catchup</groupId>
   <artifactId>catchup-parent</artifactId>
-  <version>0.3.0-SNAPSHOT</version>
+  <version>0.4.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <description>Tells whether each replica, index and derived view has truly caught up</description>
 
@@ -54,7 +54,9 @@
     <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.*</errorprone.options>
-    <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.options>
+    <!-- Most tests wait for servers, and end before optimized code has repaid its compilation. -->
+    <test.jit.level>1</test.jit.level>
+    <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:TieredStopAtLevel=${test.jit.level} -XX:ReservedCodeCacheSize=256m</test.jvm.options>
   </properties>
 
   <dependencyManagement>

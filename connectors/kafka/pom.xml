@@ -7,12 +7,17 @@
   <parent>
     <groupId>dev.catchup</groupId>
     <artifactId>catchup-parent</artifactId>
-    <version>0.3.0-SNAPSHOT</version>
+    <version>0.4.0-SNAPSHOT</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
   <artifactId>catchup-connector-kafka</artifactId>
   <description>Kafka connector</description>
+
+  <properties>
+    <!-- Each class has brokers of its own, and mostly waits for them. -->
+    <forkCount>2</forkCount>
+  </properties>
 
   <dependencies>
     <dependency>
@@ -90,13 +95,6 @@
             </goals>
           </execution>
         </executions>
-      </plugin>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- Each class has brokers of its own, and mostly waits for them. -->
-          <forkCount>2</forkCount>
-        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -7,12 +7,17 @@
   <parent>
     <groupId>dev.catchup</groupId>
     <artifactId>catchup-parent</artifactId>
-    <version>0.3.0-SNAPSHOT</version>
+    <version>0.4.0-SNAPSHOT</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
   <artifactId>catchup-connector-postgresql</artifactId>
   <description>PostgreSQL connector</description>
+
+  <properties>
+    <!-- Each class has servers of its own, and mostly waits for them. -->
+    <forkCount>4</forkCount>
+  </properties>
 
   <dependencies>
     <dependency>
@@ -105,8 +110,6 @@
           <systemPropertyVariables>
             <catchup.home>${maven.multiModuleProjectDirectory}</catchup.home>
           </systemPropertyVariables>
-          <!-- Each class has servers of its own, and mostly waits for them. -->
-          <forkCount>4</forkCount>
         </configuration>
       </plugin>
     </plugins>
