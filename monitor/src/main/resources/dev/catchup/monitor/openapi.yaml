@@ -420,6 +420,10 @@ components:
         catch_up_seconds: {$ref: '#/components/schemas/Seconds'}
         storage_checked_at: {$ref: '#/components/schemas/Time'}
         storage_checked_age_seconds: {$ref: '#/components/schemas/Seconds'}
+        pages_checked: {type: boolean, description: Present where the check needs a privilege}
+        indexes_checked: {type: boolean, description: Present where the check needs a privilege}
+        unchecked_detail: {type: string}
+        source_scrub_period_seconds: {$ref: '#/components/schemas/Seconds'}
         findings: {type: array, items: {$ref: '#/components/schemas/Finding'}}
         unconfirmed_gaps: {type: array, items: {$ref: '#/components/schemas/UnconfirmedGap'}}
         overdue_records: {type: array, items: {$ref: '#/components/schemas/UnconfirmedGap'}}

@@ -17,6 +17,7 @@ import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ReportRenewal;
 import dev.catchup.core.report.Round;
+import dev.catchup.core.report.ScrubScope;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.v1.AuditResultProto;
@@ -59,6 +60,9 @@ public final class ReportCodec {
     if (report.failure() != null) {
       proto.setFailure(encodeProblem(report.failure()));
     }
+    if (!report.scrubScope().equals(ScrubScope.UNSTATED)) {
+      proto.setScrubScope(ScrubScopeCodec.encodeScope(report.scrubScope()));
+    }
     if (report.scrubProblem() != null) {
       proto.setScrubProblem(encodeProblem(report.scrubProblem()));
     }
@@ -91,7 +95,10 @@ public final class ReportCodec {
         proto.getFailureAgeMillis(),
         proto.getStorageCheckedAgeMillis(),
         proto.hasScrubProblem() ? decodeProblem(proto.getScrubProblem()) : null,
-        proto.hasBackup() ? new TableBackup(proto.getBackup().toByteArray()) : null);
+        proto.hasBackup() ? new TableBackup(proto.getBackup().toByteArray()) : null,
+        proto.hasScrubScope()
+            ? ScrubScopeCodec.decodeScope(proto.getScrubScope())
+            : ScrubScope.UNSTATED);
   }
 
   public static ReportRenewalProto encodeRenewal(ReportRenewal renewal) {

@@ -17,8 +17,14 @@ public interface CopyReader extends Closeable {
    * @param passByteCount the estimated size of a whole pass
    * @param isPassComplete whether every byte that was stored when this pass began has now been
    *     verified or replaced; the next step begins a new pass
+   * @param coverage of the pass that this step completes
    */
-  record ScrubStep(long readByteCount, long passByteCount, boolean isPassComplete) {}
+  record ScrubStep(
+      long readByteCount, long passByteCount, boolean isPassComplete, ScrubCoverage coverage) {
+    public ScrubStep(long readByteCount, long passByteCount, boolean isPassComplete) {
+      this(readByteCount, passByteCount, isPassComplete, ScrubCoverage.UNSTATED);
+    }
+  }
 
   /**
    * Passes to {@code sink} every row and watermark that changed since the previous call.

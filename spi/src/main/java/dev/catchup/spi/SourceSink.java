@@ -189,6 +189,9 @@ public interface SourceSink {
    */
   default void setScrubProblem(int shard, @Nullable String detail) {}
 
+  /** States the time between two re-reads of a shard, which its verdicts show. */
+  default void setScrubPeriod(int shard, Duration period) {}
+
   /**
    * States the changes of existing records for which the log has no entries, as by DDL. A copy that
    * is behind one and differs is not judged.

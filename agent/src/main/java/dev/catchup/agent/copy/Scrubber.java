@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.CopyReader.ScrubStep;
+import dev.catchup.spi.ScrubCoverage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -23,6 +24,7 @@ final class Scrubber implements AutoCloseable {
   private final PeriodicThread thread = new PeriodicThread("scrub", this::scrubStep);
   private OptionalLong passStartNanos = OptionalLong.empty();
   private volatile OptionalLong checkedNanos = OptionalLong.empty();
+  private volatile ScrubCoverage coverage = ScrubCoverage.UNSTATED;
 
   /** Until a pass that began after this time is complete, only the byte limit paces the scrub. */
   private volatile long requestedNanos = System.nanoTime();
@@ -43,9 +45,9 @@ final class Scrubber implements AutoCloseable {
     thread.start();
   }
 
-  /** Returns when the last complete pass began. */
-  OptionalLong getCheckedNanos() {
-    return checkedNanos;
+  /** Dates a read that starts after this call. */
+  ReadTime createReadTime() {
+    return new ReadTime(System.nanoTime(), checkedNanos, coverage);
   }
 
   /** Hurries the present pass, and runs one that begins after {@code nanos}. */
@@ -93,6 +95,7 @@ final class Scrubber implements AutoCloseable {
       return isCheckedSince(requestedNanos) ? stepDuration : Duration.ZERO;
     }
     boolean isFirstPass = checkedNanos.isEmpty();
+    coverage = step.coverage();
     checkedNanos = passStartNanos;
     if (isFirstPass) {
       firstPassListener.run();

@@ -9,6 +9,7 @@ import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.ReportRenewal;
+import dev.catchup.core.report.ScrubScope;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.KeyId;
@@ -70,6 +71,7 @@ public final class ShardOutcome {
   private final Environment environment;
   private @Nullable Latest latest;
   private @Nullable Failure failure;
+  private long sourceScrubPeriodMillis;
 
   public ShardOutcome(
       String view,
@@ -118,12 +120,23 @@ public final class ShardOutcome {
       long headTimeMillis, ReadTime readTime, String sourceAgent, @Nullable Problem storageDamage) {
     if (latest != null) {
       latest.headTimeMillis = headTimeMillis;
+      if (!readTime.coverage().equals(latest.readTime.coverage())) {
+        latest.resultNanos = environment.readNanos(); // A renewal does not carry the coverage.
+      }
       latest.readTime = readTime;
       latest.storageDamage = storageDamage;
       latest.sourceAgent = sourceAgent;
       latest.renewalNanos = environment.readNanos();
       failure = null;
     }
+  }
+
+  /** See {@link ScrubScope#sourcePeriodMillis}. */
+  synchronized void recordSourceScrubPeriod(long periodMillis) {
+    if (latest != null && periodMillis != sourceScrubPeriodMillis) {
+      latest.resultNanos = environment.readNanos();
+    }
+    sourceScrubPeriodMillis = periodMillis;
   }
 
   synchronized void recordFailure(Problem problem) {
@@ -207,7 +220,8 @@ public final class ShardOutcome {
         failureAgeMillis,
         computeCheckedAgeMillis(latest.readTime),
         latest.findScrubProblem(schedule),
-        collection.isNew(latest.backupNanos) ? latest.backup : null);
+        collection.isNew(latest.backupNanos) ? latest.backup : null,
+        new ScrubScope(latest.readTime.coverage(), sourceScrubPeriodMillis));
   }
 
   private ReportRenewal createRenewal(Latest present) {

@@ -61,9 +61,9 @@ final class StoreReader {
    */
   ReadTime readChanges() throws IOException {
     ReadTime readTime =
-        new ReadTime(
-            System.nanoTime(),
-            scrubber == null ? OptionalLong.empty() : scrubber.getCheckedNanos());
+        scrubber == null
+            ? new ReadTime(System.nanoTime(), OptionalLong.empty())
+            : scrubber.createReadTime();
     if (reader == null) {
       reader = checkpoints.openReader(config, hasher);
     }

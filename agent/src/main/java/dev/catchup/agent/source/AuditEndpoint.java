@@ -99,6 +99,11 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
         isSchemaRequest || shard.getSchema().findOtherSchema(fingerprint).isPresent()
             ? new SourceMessage.Restart()
             : replyToMessage(request, message, arrivalNanos);
+    shard
+        .getSchema()
+        .getFeedLimits()
+        .findScrubPeriod()
+        .ifPresent(period -> response.putScrubPeriodMillis(message.getShard(), period.toMillis()));
     // The schema can change while the round waits for the head.
     Optional<SourceSchema> schema = shard.getSchema().findOtherSchema(fingerprint);
     if (schema.isEmpty()) {

@@ -251,6 +251,11 @@ final class EntryIngester implements SourceSink, AutoCloseable {
   }
 
   @Override
+  public void setScrubPeriod(int shard, Duration period) {
+    addCall(shard, target -> target.getSchema().getFeedLimits().setScrubPeriod(period));
+  }
+
+  @Override
   public void setUnloggedChanges(int shard, Map<String, Long> positionsByMember) {
     addCall(
         shard,

@@ -8,6 +8,7 @@ import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ReportRenewal;
+import dev.catchup.core.report.ScrubScope;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.spi.Positions;
 import java.util.List;
@@ -48,6 +49,7 @@ final class LatestReport {
   private long latestNanos;
   private boolean isStorageChecked;
   private long storageCheckedNanos;
+  private ScrubScope scrubScope = ScrubScope.UNSTATED;
 
   /** Returns false, and ignores {@code report}, if it was requested before this one. */
   boolean recordReport(ViewShardReport report, long newEpoch, Call call) {
@@ -68,6 +70,9 @@ final class LatestReport {
       resultId = newResult.round().computeId();
       resultEpoch = newEpoch;
       sourceAgent = report.sourceAgent();
+      if (!scrubScope.equals(report.scrubScope())) {
+        scrubScope = report.scrubScope();
+      }
       headTimeMillis = newResult.progress().headTimeMillis();
       dateEvidence(call, report.resultAgeMillis(), report.storageCheckedAgeMillis(), isSuccessor);
     }
@@ -128,7 +133,8 @@ final class LatestReport {
             resultEpoch,
             earliestNanos,
             latestNanos,
-            isStorageChecked ? OptionalLong.of(storageCheckedNanos) : OptionalLong.empty());
+            isStorageChecked ? OptionalLong.of(storageCheckedNanos) : OptionalLong.empty(),
+            scrubScope);
   }
 
   @Nullable Failure getFailure() {

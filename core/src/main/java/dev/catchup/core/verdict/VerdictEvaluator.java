@@ -13,6 +13,7 @@ import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.ScrubScope;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -275,7 +276,8 @@ final class VerdictEvaluator {
         isFromOwner ? progress.lag() : Progress.Lag.UNKNOWN,
         isFromOwner && checkedNanos.isPresent() ? computeAgeMillis(checkedNanos.getAsLong()) : -1,
         isFromOwner ? evidence.result().gaps().transientGapCount() : -1,
-        progress.firstPosition());
+        progress.firstPosition(),
+        isFromOwner ? evidence.scrubScope() : ScrubScope.UNSTATED);
   }
 
   /** The evidence may predate a finding that the leader derived from a newer result. */

@@ -8,6 +8,7 @@ import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.ScrubScope;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
@@ -103,7 +104,8 @@ class MetricsScrapeTest {
         new Progress.Lag(lagMillis, 10, 0),
         5_000,
         3,
-        0);
+        0,
+        ScrubScope.UNSTATED);
   }
 
   private static Verdict createUnknown(

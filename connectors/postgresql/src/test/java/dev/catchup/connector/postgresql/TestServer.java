@@ -110,6 +110,19 @@ public final class TestServer implements AutoCloseable {
     }
   }
 
+  /** Runs a script with psql, as an operator does. */
+  void runScript(String script) throws Exception {
+    runCommand(
+        List.of(
+            PROJECT_DIRECTORY + "/.cache/servers/postgresql/bin/psql",
+            "-d",
+            formatConnectionInfo(),
+            "-v",
+            "ON_ERROR_STOP=1",
+            "-c",
+            script));
+  }
+
   /** Writes to {@code t} past the feed, and leaves no trace that a reader of the catalog sees. */
   public void executeUnpublished(String command) throws SQLException {
     String toggleMembership =

@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql.copy;
 
+import dev.catchup.connector.postgresql.integrity.IntegrityScrub;
 import dev.catchup.spi.CopyReader.ScrubStep;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -7,28 +8,65 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Combines one pass over each table of a copy into a pass over the copy. Confined to the scrub's
- * thread.
+ * Combines one pass over the rows of each table of a copy, and then the checks of their pages and
+ * indexes, into a pass over the copy. Confined to the scrub's thread.
  */
 final class CopyScrub {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final List<CopyTable> tables;
+  private final IntegrityScrub integrity;
   private final Deque<CopyTable> remainingTables = new ArrayDeque<>();
   private final Map<CopyTable, Long> byteCountsByTable = new HashMap<>();
 
-  CopyScrub(List<CopyTable> tables) {
+  private boolean hasReadRows;
+
+  CopyScrub(List<CopyTable> tables, IntegrityScrub integrity) {
     this.tables = tables;
+    this.integrity = integrity;
   }
 
   ScrubStep scrubStorage(long maxByteCount) throws IOException {
     if (tables.stream().noneMatch(CopyTable::isFollowing)) {
       return waitForFeed();
     }
+    if (!hasReadRows) {
+      ScrubStep step = scrubRows(maxByteCount);
+      hasReadRows = step.isPassComplete();
+      return new ScrubStep(step.readByteCount(), step.passByteCount(), false);
+    }
+    long byteCount = 0;
+    Optional<String> tableName = integrity.findCurrentTable();
+    if (tableName.isEmpty()) {
+      integrity.beginPass(tables.stream().map(table -> table.getLocation().name()).toList());
+    } else {
+      byteCount = checkIntegrity(tableName.get(), maxByteCount);
+    }
+    hasReadRows = integrity.findCurrentTable().isPresent();
+    return new ScrubStep(byteCount, sumByteCounts(), !hasReadRows, integrity.getCoverage());
+  }
+
+  private long checkIntegrity(String tableName, long maxByteCount) throws IOException {
+    try {
+      return integrity.runStep(maxByteCount);
+    } catch (IOException e) {
+      if (tables.size() == 1) {
+        throw e;
+      }
+      tables.stream()
+          .filter(table -> table.getLocation().name().equals(tableName))
+          .forEach(table -> table.recordScrubFailure(e));
+      integrity.skipTable();
+      return 0;
+    }
+  }
+
+  private ScrubStep scrubRows(long maxByteCount) throws IOException {
     if (remainingTables.isEmpty()) {
       remainingTables.addAll(tables);
     }
@@ -63,6 +101,7 @@ final class CopyScrub {
   }
 
   private long sumByteCounts() {
-    return byteCountsByTable.values().stream().mapToLong(Long::longValue).sum();
+    return byteCountsByTable.values().stream().mapToLong(Long::longValue).sum()
+        + integrity.getPassByteCount();
   }
 }

@@ -73,6 +73,7 @@ final class CopyTable {
   private SubscriptionProgress subscription = new SubscriptionProgress();
   private Map<Integer, SourceSchema> sourceSchemas = Map.of();
   private boolean hasNewSourceSchemas;
+  private boolean isDamaged;
   private @Nullable TableSession session;
   private @Nullable PendingSnapshot pendingSnapshot;
   private @Nullable IOException failure;
@@ -304,8 +305,26 @@ final class CopyTable {
       if (!failsTable) {
         throw e;
       }
-      current.scrubFailure().set(new IOException("its scrub failed: " + e.getMessage(), e));
+      recordScrubFailure(e);
       return null;
+    }
+  }
+
+  /** Fails the next read. May be called on the scrub's thread. */
+  void recordScrubFailure(IOException cause) {
+    Feed current = feed;
+    if (current != null) {
+      current.scrubFailure().set(new IOException("its scrub failed: " + cause.getMessage(), cause));
+    }
+  }
+
+  /** The sink forgets damage only with the shard's rows, so a repair takes a new scan. */
+  void reportDamage(Optional<String> damage, CopySink sink) throws SnapshotRequiredException {
+    boolean wasDamaged = isDamaged;
+    isDamaged = damage.isPresent();
+    damage.ifPresent(detail -> shards.forEach(shard -> sink.markStorageDamaged(shard, detail)));
+    if (wasDamaged && !isDamaged) {
+      throw new SnapshotRequiredException("its storage was repaired");
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import dev.catchup.connector.postgresql.feed.ServerSession;
+import dev.catchup.connector.postgresql.integrity.IntegrityScrub;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.server.SlotLostException;
@@ -15,6 +16,7 @@ import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.SourceSchema;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -48,12 +50,13 @@ final class PostgresCopyReader implements CopyReader {
   private final List<CopyTable> tables;
   private final CopyScrub scrub;
   private final WriteVisibility visibility = new WriteVisibility();
-  private @Nullable ServerSession session;
+  private final IntegrityScrub integrity = new IntegrityScrub(this::openScrubConnection);
+  private volatile @Nullable ServerSession session;
 
   PostgresCopyReader(WatermarkSource watermarkSource, List<CopyTable> tables) {
     this.watermarkSource = watermarkSource;
     this.tables = tables;
-    scrub = new CopyScrub(tables);
+    scrub = new CopyScrub(tables, integrity);
   }
 
   @Override
@@ -120,6 +123,7 @@ final class PostgresCopyReader implements CopyReader {
   public void close() {
     tables.forEach(CopyTable::stopFollowing);
     visibility.discardSamples();
+    integrity.close();
     if (session != null) {
       session.close();
       session = null;
@@ -189,6 +193,7 @@ final class PostgresCopyReader implements CopyReader {
     }
     ServerStatus lastStatus = status;
     runSteps(table -> table.reportWatermark(lastStatus, sink));
+    runSteps(table -> table.reportDamage(integrity.findDamage(table.getLocation().name()), sink));
   }
 
   private ServerStatus readToHead(ServerSession server, CopySink sink)
@@ -242,6 +247,14 @@ final class PostgresCopyReader implements CopyReader {
       throw new ConfigurationMismatchException(
           "watermark_source is replay, but the server is not a standby");
     }
+  }
+
+  private Connection openScrubConnection() throws SQLException {
+    ServerSession current = session;
+    if (current == null) {
+      throw new SQLException("the copy has no session");
+    }
+    return current.getDatabase().openConnection();
   }
 
   private boolean hasEveryTableFailed() {

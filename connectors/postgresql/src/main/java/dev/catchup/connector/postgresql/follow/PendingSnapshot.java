@@ -81,7 +81,7 @@ public final class PendingSnapshot implements AutoCloseable {
     if (!isFinished) {
       return null;
     }
-    follower.beginMerge(channel, scan.scanner().getPosition());
+    follower.beginMerge(channel, scan.scanner());
     return follower;
   }
 

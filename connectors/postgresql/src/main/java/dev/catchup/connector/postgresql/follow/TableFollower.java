@@ -19,6 +19,7 @@ import dev.catchup.connector.postgresql.table.Column;
 import dev.catchup.connector.postgresql.table.Relations;
 import dev.catchup.connector.postgresql.table.SchemaSignature;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
+import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.connector.postgresql.toast.OmittedValues;
 import dev.catchup.spi.ConfigurationMismatchException;
@@ -218,6 +219,15 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     return step;
   }
 
+  public TableLocation getLocation() {
+    return session.getTable();
+  }
+
+  /** Returns 0 for a resumed follower until its first scrub. */
+  public long getTableByteCount() {
+    return scrubber.getTableByteCount();
+  }
+
   public double getScrubFraction() {
     return scrubber.getReadFraction();
   }
@@ -282,9 +292,10 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     return new SnapshotScanner(session, schema, applier);
   }
 
-  /** Follows the scan, whose rows have {@code scanPosition}. */
-  void beginMerge(TableChannel channel, long scanPosition) {
-    startFeed(channel, SchemaSignature.createSignature(schema), scanPosition);
+  /** Follows the end of the scan. */
+  void beginMerge(TableChannel channel, SnapshotScanner scanner) {
+    startFeed(channel, SchemaSignature.createSignature(schema), scanner.getPosition());
+    scrubber.setTableByteCount(scanner.getTableByteCount());
     merger = new SnapshotMerger(getFeed(), omittedValues);
     isCheckingKeys = schema.keyConstraint() == TableSchema.KeyConstraint.NONE;
     scrubber.restartPass(schema, isCheckingKeys);

@@ -46,6 +46,11 @@ public final class SnapshotScanner implements AutoCloseable {
     return requireNonNull(commit).getPosition();
   }
 
+  /** Returns the table's size, after the first {@link #continueScan}. */
+  public long getTableByteCount() {
+    return scanner.getTotalByteCount();
+  }
+
   /** Returns false if rows remain at {@code deadlineNanos}. */
   public boolean continueScan(long deadlineNanos, ScanPacer pacer, RowListener listener)
       throws SQLException, IOException {

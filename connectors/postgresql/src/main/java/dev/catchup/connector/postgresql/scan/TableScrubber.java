@@ -61,6 +61,15 @@ public final class TableScrubber implements AutoCloseable {
     return needsVerification;
   }
 
+  /** Returns the table's size as of the last pass or reservation. */
+  public synchronized long getTableByteCount() {
+    return passByteCount;
+  }
+
+  public synchronized void setTableByteCount(long byteCount) {
+    passByteCount = byteCount;
+  }
+
   /** Returns the part of the table that the current pass has read. */
   public synchronized double getReadFraction() {
     return isInPass ? scanner.getReadFraction() : 0;
@@ -80,6 +89,9 @@ public final class TableScrubber implements AutoCloseable {
     String query =
         "SELECT pg_try_advisory_lock(%d, %d)".formatted(LOCK_CLASS, (int) schema.getOid());
     try (Statement statement = scanner.getConnection().createStatement()) {
+      if (!isInPass) {
+        passByteCount = scanner.listBlocks(schema);
+      }
       ResultSet result = statement.executeQuery(query);
       boolean isReserved = result.next() && result.getBoolean(1);
       if (!isReserved && !isInPass) {

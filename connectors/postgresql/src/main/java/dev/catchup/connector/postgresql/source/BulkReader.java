@@ -61,25 +61,25 @@ final class BulkReader {
     for (SourceTable table : tables) {
       table
           .findScrubSchedule()
-          .map(schedule -> new Scrub(table, schedule, schedule.getOverdueNanos(startNanos)))
+          .map(schedule -> new Scrub(table, schedule, schedule.getOverdueNanos()))
           .filter(scrub -> scrub.overdueNanos() >= 0)
           .ifPresent(scrubs::add);
     }
     scrubs.sort(Comparator.comparingLong(Scrub::overdueNanos).reversed());
     // Agents take turns on one table, but scrub different tables at the same time.
-    int agentCount = Math.min(policy.agentCount(), tables.size());
+    int agentCount = Math.min(policy.getAgentCount(), tables.size());
     long totalByteCount = 0;
     for (Scrub scrub : scrubs) {
       long[] byteCount = {0};
       do {
         Database.checkInterrupt();
-        if (policy.budget().isExhausted()
+        if (policy.getBudget().isExhausted()
             || totalByteCount >= MAX_SCRUB_BYTE_COUNT
             || System.nanoTime() - startNanos >= MAX_SCRUB_NANOS) {
           return;
         }
         scrub.table().runStep(listener -> byteCount[0] = scrub.schedule().runStep(listener));
-        policy.budget().chargeBytes(byteCount[0] * agentCount);
+        policy.getBudget().chargeBytes(byteCount[0] * agentCount);
         totalByteCount += byteCount[0];
       } while (scrub.schedule().isInPass() && byteCount[0] > 0);
     }

@@ -22,7 +22,6 @@ import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 /** Tables of one database, each of which is a shard. */
 public final class PostgresSource implements Source {
   public static final String STANDBY_URL = "standby_url";
-
-  private static final Duration DEFAULT_SCRUB_PERIOD = Duration.ofSeconds(40);
 
   /** The system ID, the timeline and the table's OID. */
   private static final Pattern HISTORY_ID = Pattern.compile("(\\d+)-(\\d+)-\\d+");
@@ -91,22 +88,18 @@ public final class PostgresSource implements Source {
     SortedMap<Integer, TableLocation> tables =
         TableLocation.parseOptions(options, standby.orElse(primary), shards);
     TableLocation.requireDistinctTables(tables);
-    Duration period = options.findDuration("scrub_period").orElse(DEFAULT_SCRUB_PERIOD);
     ReadBudget budget = new ReadBudget(ReadBudget.parseRate(options));
     return new PostgresSource(
         tables,
         standby.isPresent() ? primary : null,
         isSharded ? "" : tables.firstEntry().getValue().name(),
-        new ScrubPolicy(period, budget, 1));
+        new ScrubPolicy(options.findDuration("scrub_period"), budget, 1, System::nanoTime));
   }
 
   @Override
   public Source divideReadBudget(int agentCount) {
     return new PostgresSource(
-        tables,
-        remotePrimary,
-        qualifier,
-        new ScrubPolicy(scrubPolicy.period(), scrubPolicy.budget(), agentCount));
+        tables, remotePrimary, qualifier, scrubPolicy.withAgentCount(agentCount));
   }
 
   @Override

@@ -74,7 +74,7 @@ final class SourceTable {
     this.shard = shard;
     this.location = location;
     this.scrubPolicy = scrubPolicy;
-    starter = new FeedStarter(scrubPolicy.budget(), resumePoint, initialValues);
+    starter = new FeedStarter(scrubPolicy.getBudget(), resumePoint, initialValues);
     checkpointToken = resumePoint == null ? null : ResumeToken.parseToken(resumePoint.token());
   }
 
@@ -235,6 +235,7 @@ final class SourceTable {
             String token = ResumeToken.formatToken(horizon, current.follower());
             listener.sink().setUnloggedChanges(shard, current.follower().getChangePositions());
             listener.sink().setScrubProblem(shard, current.scrubSchedule().findProblem());
+            listener.sink().setScrubPeriod(shard, current.scrubSchedule().getPeriod());
             listener.sink().markSynchronized(shard, head, requestedNanos, token);
             hasSynchronized = true;
             if (hasUnsavedPublication() || hasUnsavedInitialValues()) {
