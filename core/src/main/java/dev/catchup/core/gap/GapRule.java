@@ -2,6 +2,7 @@ package dev.catchup.core.gap;
 
 import static dev.catchup.core.round.KeyState.Trait.ASSUMED;
 import static dev.catchup.core.round.KeyState.Trait.AT_REST;
+import static dev.catchup.core.round.KeyState.Trait.INEXACT_POSITION;
 import static dev.catchup.core.round.KeyState.Trait.LATER_WRITE;
 import static dev.catchup.core.round.KeyState.Trait.LOG_REMOVED;
 import static dev.catchup.core.round.KeyState.Trait.LOG_UNCHECKED;
@@ -60,7 +61,7 @@ record GapRule(
    * </pre>
    */
   @Nullable Gap advanceGap(@Nullable Gap recorded, KeyState state, KeyFacts facts) {
-    Gap previous = recorded == null ? null : recorded.resolveFingerprint(state);
+    Gap previous = recorded == null ? null : passHole(recorded.resolveFingerprint(state), state);
     boolean isRepaired =
         previous != null && previous.hasGroup() && repairRule.isRepaired(previous, state);
     Gap gap = isRepaired ? null : previous;
@@ -90,9 +91,30 @@ record GapRule(
   }
 
   private boolean hasMovedForward(Gap gap, KeyState state, KeyFacts facts) {
+    // A stored position below that of a known entry dates content that the history has just lost.
+    boolean isDatedVersion =
+        hasHiddenEntries && state.hasTrait(OLDER_VERSION) && !state.hasTrait(INEXACT_POSITION);
     return hasNewerVersion(gap, state, facts)
         || wasCorrectSinceLastRead(gap, state)
-        || (!gap.hasGroup() && facts.wasWritten() && mayBeHiddenVersion(gap, state));
+        || (isDatedVersion && mayHaveMovedForward(gap, state, facts));
+  }
+
+  /**
+   * Returns whether new content that no known version explains may be a newer version that the
+   * history lacks, and whose successor may still be in flight. It may as well be further damage.
+   */
+  private boolean mayHaveMovedForward(Gap gap, KeyState state, KeyFacts facts) {
+    long heldPosition = state.held().position();
+    long correctThrough = Math.max(gap.validUntil(), facts.verifiedPosition());
+    // An absence may be a delete of any age, which a worker that resumes is passing.
+    long passedPosition =
+        state.isAbsent() ? correctThrough : Math.max(correctThrough, settledPosition);
+    return !gap.hasGroup()
+        && !gap.hasRecordOf(state)
+        && state.validUntil() == Positions.NONE
+        && Math.max(passedPosition, Positions.BEFORE_FIRST) < historyFloor
+        && (heldPosition < 0
+            || (gap.heldPosition() < heldPosition && heldPosition <= historyFloor));
   }
 
   /** The source can end a gap without a write of the copy, by returning to the held content. */
@@ -142,11 +164,22 @@ record GapRule(
   }
 
   private Gap ageGap(Gap gap, KeyState state, KeyFacts facts, boolean isProvisional) {
+    Stage stage = isProvisional ? Stage.PROVISIONAL : Stage.OPEN;
     // A key that was written during an outage may have been correct for most of it.
-    long stepNanos =
-        facts.wasWritten() ? Math.min(elapsedNanos, policy.getMaxStepNanos()) : elapsedNanos;
-    Gap aged = updateGap(gap, state, isProvisional ? Stage.PROVISIONAL : Stage.OPEN, stepNanos);
-    boolean isSecondRead = !isProvisional && !isFirstRead(gap, state, facts);
+    long maxStepNanos = policy.getMaxStepNanos();
+    long stepNanos = facts.wasWritten() ? Math.min(elapsedNanos, maxStepNanos) : elapsedNanos;
+    if (mayHaveMovedForward(gap, state, facts)) {
+      // A restart of the age would delay damage past its deadline. A key that keeps changing must
+      // not time out, unless a position that settles ends the doubt: see
+      // journal/hidden-versions.md.
+      long ageNanos =
+          gap.ageNanos() + (settledPosition == Positions.NONE ? stepNanos : -maxStepNanos);
+      return updateGap(gap, state, stage, 0)
+          .withAge(
+              Math.clamp(ageNanos, 0, Math.max(0, policy.gapTimeout().toNanos() - maxStepNanos)));
+    }
+    Gap aged = updateGap(gap, state, stage, stepNanos);
+    boolean isSecondRead = !isProvisional && !mayBeRestored(gap, facts);
     boolean isConfirmed =
         isSecondRead
             && isClaimed(aged, facts)
@@ -154,17 +187,20 @@ record GapRule(
     return isConfirmed ? aged.withStage(Stage.CONFIRMED) : aged;
   }
 
-  private boolean isFirstRead(Gap gap, KeyState state, KeyFacts facts) {
-    // A provisional gap keeps its stage in a restoration, which marks every key as written.
-    boolean mayBeRestored =
-        gap.stage() == Stage.RESTORED || (gap.stage() == Stage.PROVISIONAL && facts.wasWritten());
-    // A worker that resumes may be passing a delete which the history has dropped.
-    boolean mayBeDroppedDelete =
-        !gap.hasRecordOf(state)
-            && state.isAbsent()
-            && state.validUntil() == Positions.NONE
-            && gap.position() <= historyFloor;
-    return mayBeRestored || mayBeDroppedDelete;
+  /** A provisional gap keeps its stage in a restoration, which marks every key as written. */
+  private static boolean mayBeRestored(Gap gap, KeyFacts facts) {
+    return gap.stage() == Stage.RESTORED
+        || (gap.stage() == Stage.PROVISIONAL && facts.wasWritten());
+  }
+
+  /**
+   * Gives a gap that is in no finding the position of a snapshot that follows a hole: the source
+   * may have undone the entry that the copy lacked before it.
+   */
+  private Gap passHole(Gap gap, KeyState state) {
+    return hasHiddenEntries && !gap.hasGroup() && state.hasTrait(INEXACT_POSITION)
+        ? gap.withPosition(Math.max(gap.position(), state.position()), gap.validUntil())
+        : gap;
   }
 
   private Gap updateGap(Gap gap, KeyState state, Stage stage, long stepNanos) {

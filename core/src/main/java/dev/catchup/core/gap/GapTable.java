@@ -44,7 +44,7 @@ public final class GapTable {
   private final OrphanQueue pendingOrphans = new OrphanQueue();
   private final OverflowTracker overflow = new OverflowTracker();
   private final WatermarkHistory watermarks = new WatermarkHistory();
-  private StallTimer stallTimer = new StallTimer();
+  private StallTimer stallTimer = new StallTimer(StallTimer.Saved.NONE);
   private TrackedKeyStore rows = new TrackedKeyStore();
   private final GroupRegistry groups;
   private Predicate<KeyId> mayHaveMoved = _ -> false;
@@ -243,7 +243,7 @@ public final class GapTable {
             && !hasViewMatched;
     long watermark = progress.getEvaluatedPosition();
     watermarks.recordWatermark(watermark, read.endNanos(), policy.gapTimeout());
-    stallTimer.recordProgress(progress, read.startNanos());
+    changeCount += stallTimer.recordProgress(progress, read, policy.gapTimeout()) ? 1 : 0;
     long elapsedNanos = lastRead == null ? 0 : read.startNanos() - lastRead.startNanos();
     GapRule rule =
         new GapRule(
@@ -254,9 +254,7 @@ public final class GapTable {
             isUnmatched,
             new RepairRule(policy, progress.firstPosition(), elapsedNanos, mayHaveMoved, read),
             watermarks.getSettledPosition(),
-            read.hasStoredWatermark()
-                ? Positions.NONE
-                : stallTimer.findStalledPosition(progress, read.startNanos(), policy.gapTimeout()),
+            stallTimer.findStalledPosition(progress, read, policy.gapTimeout()),
             evaluation.historyFloor() > previous.watermark(),
             elapsedNanos,
             read.endNanos() - read.startNanos());
@@ -340,6 +338,7 @@ public final class GapTable {
             roundNumber,
             isWhole,
             isWhole ? coverage : coverage.forgetPositions(),
+            stallTimer.getState(),
             groups,
             overflow.getSample(),
             saved)
@@ -359,6 +358,7 @@ public final class GapTable {
     table.roundNumber = Math.max(roundNumber, saved.roundNumber());
     table.origin = saved.isWhole() ? Origin.WHOLE_TABLE : Origin.PARTIAL_TABLE;
     table.coverage = saved.coverage();
+    table.stallTimer = new StallTimer(saved.stall());
     table.groups.copyGroups(saved.groups());
     table.overflow.restoreSample(saved.sample());
     table.rows = saved.rows();
@@ -395,7 +395,7 @@ public final class GapTable {
       groups.endRuns();
       overflow.endOverflow();
       watermarks.resetTo(Positions.NONE);
-      stallTimer = new StallTimer();
+      stallTimer = new StallTimer(StallTimer.Saved.NONE);
     }
   }
 

@@ -15,6 +15,7 @@ record SavedTable(
     long roundNumber,
     boolean isWhole,
     Coverage coverage,
+    StallTimer.Saved stall,
     GroupRegistry groups,
     OverflowSample sample,
     TrackedKeyStore rows) {
@@ -26,14 +27,20 @@ record SavedTable(
   /** Added to the format if the coverage has an anchor. */
   private static final int ANCHOR_FLAG = 4;
 
+  /** Added to the format if the state of the {@link StallTimer} follows the coverage. */
+  private static final int STALL_FLAG = 8;
+
   void writeTable(CheckpointOutput output) throws IOException {
     Set<Long> groupIds = new HashSet<>();
     if (!isWhole) {
       rows.forEachRow(row -> groupIds.add(row.getGroupId()));
     }
     output.writeLong(roundNumber);
-    output.writeByte((isWhole ? WHOLE : PARTIAL) | (coverage.anchor() == null ? 0 : ANCHOR_FLAG));
+    output.writeByte(
+        (isWhole ? WHOLE : PARTIAL) | (coverage.anchor() == null ? 0 : ANCHOR_FLAG) | STALL_FLAG);
     coverage.writeCoverage(output);
+    output.writeLong(stall.verifiedPosition());
+    output.writeLong(stall.idleNanos());
     groups.writeGroups(output, id -> isWhole || groupIds.contains(id));
     sample.writeSample(output);
     rows.writeRows(output);
@@ -42,15 +49,19 @@ record SavedTable(
   static SavedTable readTable(CheckpointInput input) throws IOException {
     long roundNumber = input.readLong();
     int flaggedFormat = input.readUnsignedByte();
-    int format = flaggedFormat & ~ANCHOR_FLAG;
+    int format = flaggedFormat & ~(ANCHOR_FLAG | STALL_FLAG);
     CheckpointInput.checkValue(format <= PARTIAL, "row format", format);
-    Coverage coverage = Coverage.readCoverage(input, format != flaggedFormat);
+    Coverage coverage = Coverage.readCoverage(input, (flaggedFormat & ANCHOR_FLAG) != 0);
+    StallTimer.Saved stall =
+        (flaggedFormat & STALL_FLAG) == 0
+            ? StallTimer.Saved.NONE
+            : new StallTimer.Saved(input.readPosition(), input.readLong());
     GroupRegistry groups = GroupRegistry.readGroups(input);
     OverflowSample sample = new OverflowSample();
     sample.readSample(input);
     TrackedKeyStore rows =
         format == NO_ROWS ? new TrackedKeyStore() : TrackedKeyStore.readRows(input);
     return new SavedTable(
-        roundNumber, format != NO_ROWS && format != PARTIAL, coverage, groups, sample, rows);
+        roundNumber, format != NO_ROWS && format != PARTIAL, coverage, stall, groups, sample, rows);
   }
 }

@@ -28,7 +28,10 @@ class SimulationTest {
       longs = {
         6187, 7616, 10571, 16518, 18018, 205030, 218072, 247483, 249907, 254171, 263350, 439640,
         201187, 206424, 414860, 501374, 507721, 517373, 520757, 536091, 546592, 562982, 567785,
-        557867, 611866, 729951, 735781, 789902, 790235, 814919, 952122
+        557867, 611866, 729951, 735781, 789902, 790235, 814919, 952122, 772644, 722879, 808789,
+        910009, 958707, 11215, 502784, 516556, 526158, 553229, 559418, 527974, 544362, 7700343,
+        7705175, 7707558, 7711325, 7717190, 7716090, 7719016, 101726, 102468, 4192, 18695, 20480,
+        21019, 8001030, 8014280, 8003607
       })
   void keepsEveryInvariantForEarlierFailures(long seed) {
     assertThatNoException().isThrownBy(() -> Simulation.runSeed(seed, null));
@@ -77,18 +80,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "simulation-5", withExceptions = AssertionError.class)
-  void namesNoEntryThatUnseenVersionOverwrote() {
-    Simulation.runSeed(772644, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "simulation-5", withExceptions = AssertionError.class)
-  void namesNoEntryThatUnseenDeleteOverwrote() {
-    Simulation.runSeed(722879, null);
-  }
-
-  @Test
   @ExpectedToFail(value = "K22", withExceptions = AssertionError.class)
   void confirmsNoLateDeleteOfRecordThatWasCopiedByHand() {
     Simulation.runSeed(813528, null);
@@ -107,12 +98,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "K21", withExceptions = AssertionError.class)
-  void confirmsNoLateVersionThatSizeLimitDropped() {
-    Simulation.runSeed(808789, null);
-  }
-
-  @Test
   @ExpectedToFail(value = "K28", withExceptions = AssertionError.class)
   void confirmsNoLateDeleteFromBeforeSecondSnapshot() {
     Simulation.runSeed(918266, null);
@@ -128,66 +113,6 @@ class SimulationTest {
   @ExpectedToFail(value = "simulation-4", withExceptions = AssertionError.class)
   void closesFindingOfLostKeyThatIsInsertedAgainAfterSnapshot() {
     Simulation.runSeed(947800, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "K50", withExceptions = AssertionError.class)
-  void keepsAgeOfGapWhoseContentChangesBehindSnapshot() {
-    Simulation.runSeed(910009, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "K50", withExceptions = AssertionError.class)
-  void keepsAgeOfGapWhoseContentChangesDuringHole() {
-    Simulation.runSeed(958707, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "K35", withExceptions = AssertionError.class)
-  void keepsAgeOfGapWhoseContentChangesAtLossOfHistory() {
-    Simulation.runSeed(11215, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "K35", withExceptions = AssertionError.class)
-  void keepsAgeOfGapWhoseContentChangesAtRewind() {
-    Simulation.runSeed(502784, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "simulation-8", withExceptions = AssertionError.class)
-  void keepsLastRiseThroughRestart() {
-    Simulation.runSeed(516556, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "simulation-8", withExceptions = AssertionError.class)
-  void keepsRiseThatDirectlyPrecedesRestart() {
-    Simulation.runSeed(526158, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "simulation-8", withExceptions = AssertionError.class)
-  void detectsRiseLongAfterRestart() {
-    Simulation.runSeed(553229, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "simulation-8", withExceptions = AssertionError.class)
-  void keepsLastRiseThroughLongOutage() {
-    Simulation.runSeed(559418, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "simulation-8", withExceptions = AssertionError.class)
-  void detectsRiseDuringRestart() {
-    Simulation.runSeed(527974, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "simulation-8", withExceptions = AssertionError.class)
-  void detectsRiseAfterRestartAndUnverifiedRounds() {
-    Simulation.runSeed(544362, null);
   }
 
   @Test
