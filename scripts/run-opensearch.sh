@@ -10,7 +10,7 @@ distribution=$script_directory/../.cache/servers/opensearch/libexec/opensearch
 mkdir -p "$1"/{logs,modules,plugins,tmp}
 cd "$1"
 cp -RL "$distribution"/{agent,bin,config,lib} .
-cp -RL "$distribution"/modules/{transport-netty4,lang-painless,ingest-common,search-pipeline-common,mapper-extras,geo} modules
+cp -RL "$distribution"/modules/{transport-netty4,lang-painless,ingest-common,search-pipeline-common,mapper-extras,geo,parent-join,analysis-common} modules
 ((EUID != 0)) || chown -R nobody .
 
 export OPENSEARCH_JAVA_HOME=$JAVA_HOME OPENSEARCH_TMPDIR=$PWD/tmp OPENSEARCH_JAVA_OPTS='-Xms512m -Xmx512m'

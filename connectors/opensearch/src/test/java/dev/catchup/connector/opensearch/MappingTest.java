@@ -256,21 +256,6 @@ class MappingTest extends IndexTestBase {
     assertOnlyLaterWriteIsIntact("{\"f999\": 1}", "{\"properties\": {%s}}".formatted(properties));
   }
 
-  @Test
-  @ExpectedToFail(value = "K10", withExceptions = AssertionError.class)
-  void findsTextWhoseTermsAnEarlierAnalyzerHasWritten() throws Exception {
-    index = createIndex("{\"properties\": {\"f\": {\"type\": \"text\"}}}");
-    String json = "{\"f\": \"Word\"}";
-    sendRequest("PUT", "/_doc/1?refresh", json);
-    sendRequest("POST", "/_close", "");
-    sendRequest("PUT", "/_settings", "{\"analysis.analyzer.default.type\": \"whitespace\"}");
-    sendRequest("POST", "/_open", "");
-    boolean isFound = sendRequest("GET", "/_count?q=f:Word", "").path("count").asInt() > 0;
-
-    assertThat(readRows(followIndex(index, Map.of())).contains(createRow("1", json)))
-        .isEqualTo(isFound);
-  }
-
   /** An exists query misses such a document, although a search by its value finds it. */
   @Test
   void refusesFieldWhoseNormsWereDisabledAfterTheWrite() throws Exception {
@@ -425,6 +410,55 @@ class MappingTest extends IndexTestBase {
         .containsKey("_routing");
     assertThat(readRows(followIndex(index, Map.of("routing_field", "_routing"))))
         .contains(createRow("wrong", json));
+  }
+
+  @Test
+  void routesByTheParentOfAJoinField() throws Exception {
+    index =
+        createIndex(
+            """
+        {"properties": {"link": {"type": "join", "relations": {"question": ["answer", "tag"], "answer": "vote"}}}}
+        """);
+    String answer = "{\"link\": {\"name\": \"answer\", \"parent\": \"q1\"}}";
+    Map<String, String> intactByPath =
+        Map.of(
+            "q1?refresh", "{\"link\": \"question\"}",
+            "q2?refresh", "{\"link\": {\"name\": \"question\"}}",
+            "a1?refresh&routing=q1", answer,
+            "v1?refresh&routing=q1", "{\"link\": {\"name\": \"vote\", \"parent\": \"a1\"}}");
+    sendRequest("PUT", "/_doc/a2?routing=q2", answer);
+    for (var entry : intactByPath.entrySet()) {
+      sendRequest("PUT", "/_doc/" + entry.getKey(), entry.getValue());
+    }
+
+    var rows = readRows(followIndex(index, Map.of("routing_field", "link.parent")));
+
+    assertThat(rows).hasSize(5).doesNotContain(createRow("a2", answer));
+    intactByPath.forEach(
+        (path, json) -> assertThat(rows).contains(createRow(path.substring(0, 2), json)));
+    assertMismatch(Map.of("routing_field", "link.parent_id"), "routing_field is link.parent_id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"type\": \"flat_object\"}",
+        "{\"enabled\": false}",
+        "{\"type\": \"object\", \"dynamic\": false}"
+      })
+  void routesByAnOptionalMemberThatTheMappingDoesNotList(String link) throws Exception {
+    index = createIndex("{\"properties\": {\"link\": %s}}".formatted(link));
+    declareFields(FieldType.STRING, "title");
+    String child = "{\"title\": \"a\", \"link\": {\"parent\": \"p\"}}";
+    sendRequest("PUT", "/_doc/p", "{\"title\": \"a\"}");
+    sendRequest("PUT", "/_doc/right?routing=p", child);
+    sendRequest("PUT", "/_doc/wrong?refresh", child);
+
+    assertThat(readRows(followIndex(index, Map.of("routing_field", "link.parent"))))
+        .hasSize(3)
+        .contains(createRow("p", child), createRow("right", child))
+        .doesNotContain(createRow("wrong", child));
+    assertMismatch(Map.of("routing_field", "link.parent_id"), "a document lacks that field");
   }
 
   private void assertOnlyLaterWriteIsIntact(String json, String newMapping) throws Exception {

@@ -1,8 +1,14 @@
 package dev.catchup.connector.opensearch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.catchup.connector.contract.CopyFollower;
+import dev.catchup.connector.opensearch.http.Endpoint;
+import dev.catchup.connector.opensearch.http.RestClient;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +122,50 @@ class RefreshTest extends IndexTestBase {
     long writeNanos = writeUnlistedDocument();
 
     assertThat(followIndex(index, Map.of()).getReader().hasReadWritesBefore(writeNanos)).isFalse();
+  }
+
+  @Test
+  void waitsForRefreshesIfTheServerRewritesNoEmptyRange() throws Exception {
+    writeDeletedNestedObject();
+    long writeNanos = writeUnlistedDocument();
+    HttpServer proxy = startProxyWithoutRewrite();
+    try {
+      CopyFollower follower =
+          followIndex(index, Map.of("url", "http://127.0.0.1:" + proxy.getAddress().getPort()));
+      assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isFalse();
+
+      sendRequest("POST", "/_refresh", "");
+      assertThat(readRows(follower)).hasSize(2);
+      assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue();
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  /** Answers profiles as a server on Lucene 9 does. */
+  private HttpServer startProxyWithoutRewrite() throws Exception {
+    RestClient client =
+        new RestClient(new Endpoint(cluster.getUrl(), null, null, Duration.ofMinutes(1)));
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String request = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            String response =
+                client
+                    .sendRequest(
+                        exchange.getRequestMethod(), exchange.getRequestURI().toString(), request)
+                    .toString();
+            exchange.sendResponseHeaders(200, 0);
+            exchange
+                .getResponseBody()
+                .write(response.replace("MatchNoDocsQuery", "PointRangeQuery").getBytes(UTF_8));
+          }
+        });
+    proxy.start();
+    return proxy;
   }
 
   /** Two operations leave three Lucene documents, of which two are deleted. */

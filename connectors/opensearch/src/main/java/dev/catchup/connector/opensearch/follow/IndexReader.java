@@ -201,6 +201,11 @@ public final class IndexReader implements CopyReader {
           return read;
         },
         _ -> {});
+    for (ShardFollower shard : shards) {
+      if (shard.continueTermAudit()) {
+        break;
+      }
+    }
     for (ShardRead read : reads.values()) {
       read.follower().emitRows(read.state(), sink);
     }

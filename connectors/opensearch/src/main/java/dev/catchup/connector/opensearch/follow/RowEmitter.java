@@ -151,7 +151,7 @@ final class RowEmitter {
     }
   }
 
-  KeyId hashText(String text) {
+  synchronized KeyId hashText(String text) {
     byte[] bytes = text.getBytes(UTF_8);
     return hasher.hashKey(bytes, 0, bytes.length);
   }

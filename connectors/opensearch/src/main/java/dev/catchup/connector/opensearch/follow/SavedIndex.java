@@ -2,6 +2,7 @@ package dev.catchup.connector.opensearch.follow;
 
 import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.connector.opensearch.metadata.ReplicaStats;
+import dev.catchup.connector.opensearch.search.SeqNoRange;
 import dev.catchup.spi.KeyId;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -30,10 +31,17 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
       List<SavedReplica> replicas,
       Set<KeyId> pendingRowIds,
       List<Row> emittedRows,
-      List<ReplicaMerger.Divergence> divergences) {}
+      List<ReplicaMerger.Divergence> divergences,
+      String analysis,
+      boolean mayHaveEarlierTerms) {}
 
   /** One replica, as of its last read. */
-  record SavedReplica(ReplicaStats stats, boolean isRetired, long highestSeqNo, List<Row> rows) {}
+  record SavedReplica(
+      ReplicaStats stats,
+      TermAudit.Progress termProgress,
+      boolean isRetired,
+      long highestSeqNo,
+      List<Row> rows) {}
 
   private interface Encoder<T> {
     void writeValue(DataOutput output, T value) throws IOException;
@@ -43,7 +51,7 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
     T readValue(DataInput input) throws IOException;
   }
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   public static SavedIndex readIndex(DataInput input) throws IOException {
     int version = input.readInt();
@@ -59,7 +67,9 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
               readList(input, SavedIndex::readReplica),
               Set.copyOf(readList(input, SavedIndex::readKey)),
               readList(input, SavedIndex::readRow),
-              readList(input, SavedIndex::readDivergence)));
+              readList(input, SavedIndex::readDivergence),
+              input.readUTF(),
+              input.readBoolean()));
     }
     return new SavedIndex(shards);
   }
@@ -73,6 +83,8 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
       writeList(output, entry.getValue().pendingRowIds(), SavedIndex::writeKey);
       writeList(output, entry.getValue().emittedRows(), SavedIndex::writeRow);
       writeList(output, entry.getValue().divergences(), SavedIndex::writeDivergence);
+      output.writeUTF(entry.getValue().analysis());
+      output.writeBoolean(entry.getValue().mayHaveEarlierTerms());
     }
   }
 
@@ -89,6 +101,9 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
 
   private static void writeReplica(DataOutput output, SavedReplica replica) throws IOException {
     output.writeUTF(RestClient.JSON.writeValueAsString(replica.stats()));
+    output.writeUTF(replica.termProgress().state().name());
+    output.writeLong(replica.termProgress().range().start());
+    output.writeLong(replica.termProgress().range().end());
     output.writeBoolean(replica.isRetired());
     output.writeLong(replica.highestSeqNo());
     writeList(output, replica.rows(), SavedIndex::writeRow);
@@ -102,7 +117,13 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
       throw new IOException("the checkpoint has invalid statistics", e);
     }
     return new SavedReplica(
-        stats, input.readBoolean(), input.readLong(), readList(input, SavedIndex::readRow));
+        stats,
+        new TermAudit.Progress(
+            TermAudit.State.valueOf(input.readUTF()),
+            new SeqNoRange(input.readLong(), input.readLong())),
+        input.readBoolean(),
+        input.readLong(),
+        readList(input, SavedIndex::readRow));
   }
 
   private static void writeRow(DataOutput output, Row row) throws IOException {

@@ -102,6 +102,7 @@ final class ScrubPass {
 
   private void finishTask() {
     ReplicaFollower replica = tasks.remove().replica();
+    replica.getTermAudit().requestSample();
     replica.requestFullComparison();
     localFiles.recordDamage(replica.getReplica(), damagedFiles, hasChangedDocument);
     nextSeqNo = 0;

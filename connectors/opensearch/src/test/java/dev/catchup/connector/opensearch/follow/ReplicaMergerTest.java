@@ -123,7 +123,7 @@ class ReplicaMergerTest {
     loseOperationOnFirstReplica(new Operation(0, false));
     var shard =
         new SavedIndex.SavedShard(
-            List.of(), merger.listPendingRowIds(), List.of(), merger.listDivergences());
+            List.of(), merger.listPendingRowIds(), List.of(), merger.listDivergences(), "", false);
     var bytes = new ByteArrayOutputStream();
     new SavedIndex(Map.of("history", shard)).writeIndex(new DataOutputStream(bytes));
     var input = new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()));
