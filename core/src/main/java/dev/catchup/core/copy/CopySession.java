@@ -73,6 +73,8 @@ public final class CopySession {
   private long tentativeWatermark = Positions.NONE;
   private long firstPosition;
   private boolean areWritesOrdered;
+  private boolean isWatermarkAmbiguous;
+  private @Nullable InconclusiveRows inconclusiveRows;
   private @Nullable String selectionProblem;
   private long historyFloor = Positions.BEFORE_FIRST;
 
@@ -105,6 +107,12 @@ public final class CopySession {
   }
 
   public void setWatermark(long position) {
+    setWatermark(position, true);
+  }
+
+  /** Unless {@code isMeaningDeclared}, {@code position} may be the applier's next entry to read. */
+  public void setWatermark(long position, boolean isMeaningDeclared) {
+    isWatermarkAmbiguous = !isMeaningDeclared;
     storedWatermark = Math.clamp(position, Positions.BEFORE_FIRST, Positions.MAX);
     tentativeWatermark = Positions.NONE;
   }
@@ -156,6 +164,11 @@ public final class CopySession {
     }
   }
 
+  /** Takes null if the hash of every row is conclusive. */
+  public void setInconclusiveRows(@Nullable InconclusiveRows rows) {
+    inconclusiveRows = rows;
+  }
+
   /** Makes the next round start a new session, as one with another source agent must. */
   public void endSession() {
     isEvaluated = false;
@@ -179,17 +192,7 @@ public final class CopySession {
         isNewState || !isEvaluated || (summary != null && summary.firstPosition() != firstPosition);
     // A new session needs the writes only to continue an inference.
     boolean sendsWrites = !isStarting || !(isNewState || hasStoredWatermark);
-    round =
-        new Round(
-            table,
-            new StoreRead(
-                readStartNanos,
-                nowNanos,
-                hasStoredWatermark,
-                hasUnreadableRows,
-                findVisiblePosition(watermark),
-                selectionProblem,
-                decidedKeys));
+    round = new Round(table, describeRead(readStartNanos, nowNanos, watermark));
     pruneDecidedKeys(table);
     selectionProblem = null;
     isEvaluated = false;
@@ -277,7 +280,9 @@ public final class CopySession {
    * @return empty if the round was opened for another table, or its states cannot be checked
    */
   public Optional<AuditResult> acceptEvaluation(
-      GapTable table, Evaluation evaluation, GapPolicy policy, boolean hasViewMatched) {
+      GapTable table, Evaluation reply, GapPolicy policy, boolean hasViewMatched) {
+    Evaluation evaluation =
+        inconclusiveRows == null ? reply : inconclusiveRows.reviseEvaluation(reply);
     KeyReport keys = evaluation.keys();
     if (round == null
         || !round.table().equals(table)
@@ -300,7 +305,9 @@ public final class CopySession {
     historyFloor = evaluation.historyFloor();
     unevaluatedWrites = List.of();
     hasMissedWrites = false;
-    return Optional.of(limitToListedPosition(result));
+    return Optional.of(
+        limitToListedPosition(
+            inconclusiveRows == null ? result : inconclusiveRows.explainResult(result)));
   }
 
   /** Keeps the lag, since the delay is the auditor's own. */
@@ -351,10 +358,28 @@ public final class CopySession {
         firstPosition);
   }
 
+  private StoreRead describeRead(long startNanos, long endNanos, long watermark) {
+    return new StoreRead(
+        startNanos,
+        endNanos,
+        storedWatermark != Positions.NONE,
+        hasUnreadableRows,
+        findVisiblePosition(watermark),
+        findAmbiguousPosition(),
+        selectionProblem,
+        decidedKeys);
+  }
+
   private long findVisiblePosition(long watermark) {
-    return watermark == storedWatermark
-        ? Positions.MAX
-        : Math.max(storedWatermark, areWritesOrdered ? index.getPositionBound() : Positions.NONE);
+    long shownPosition = areWritesOrdered ? index.getPositionBound() : Positions.NONE;
+    if (findAmbiguousPosition() != Positions.NONE) {
+      return Math.clamp(shownPosition, storedWatermark - 1, watermark - 1);
+    }
+    return watermark == storedWatermark ? Positions.MAX : Math.max(storedWatermark, shownPosition);
+  }
+
+  private long findAmbiguousPosition() {
+    return isWatermarkAmbiguous && storedWatermark >= 0 ? storedWatermark : Positions.NONE;
   }
 
   /** While the roots differ, the source only guesses what the copy holds. */

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the result of one round from the rows of a gap table. */
@@ -25,6 +26,9 @@ final class TableScan {
           Reason.CONFIGURATION_MISMATCH,
           "the source and the copy both hold records, but none has ever matched; compare their"
               + " keys and fields with check-config --sample");
+
+  private static final String DECLARE_MEANING =
+      "set watermark_value to last_applied or next_to_read, whichever the applier stores";
 
   private final GapRule rule;
   private final StoreRead read;
@@ -36,6 +40,7 @@ final class TableScan {
   private long accountedPosition;
   private boolean hasUndecidedInitialGap;
   private boolean hasDamage;
+  private boolean hasGapAtAmbiguousWatermark;
   private boolean hasKeyWithoutGap;
   private boolean hasKeyWithoutGroup;
   private long removedEntryPosition = Positions.MAX;
@@ -60,6 +65,12 @@ final class TableScan {
     }
     Gap gap = row.gap();
     hasKeyWithoutGap |= gap == null;
+    hasGapAtAmbiguousWatermark |=
+        gap != null
+            && (key == null || key.status() == GapStatus.OVERDUE)
+            && gap.position() == read.ambiguousPosition()
+            && gap.position() >= 0
+            && TimeUnit.NANOSECONDS.toMillis(gap.ageNanos()) > GapSummary.GRACE_MILLIS;
     hasKeyWithoutGroup |= row.getGroupId() == GapGroup.NO_ID;
     if (gap != null && gap.hasGroup()) {
       isUnmatchedByGroupId.merge(gap.groupId(), gap.isUnmatched(), Boolean::logicalAnd);
@@ -147,12 +158,30 @@ final class TableScan {
           progress.withVerifiedPosition(
               Positions.NONE, new Progress.Lag(-1, -1, progress.lag().applierMillis()));
     }
-    Problem problem = findProblem(evaluation.problem(), progress, gaps);
+    Problem problem =
+        explainAmbiguousWatermark(findProblem(evaluation.problem(), progress, gaps), progress);
     return new AuditResult(
         round,
         progress,
         gaps.withSnapshotGroupIds(snapshotGroupIds).withUnreadReplica(read.hasUnreadReplica()),
         problem != null ? problem : findAmbiguousLag(progress));
+  }
+
+  private @Nullable Problem explainAmbiguousWatermark(
+      @Nullable Problem problem, Progress progress) {
+    long position = read.ambiguousPosition();
+    if (problem != null
+        && problem.reason() == Reason.WATERMARK_AHEAD_OF_SOURCE
+        && position == progress.head() + 1) {
+      return new Problem(problem.reason(), problem.detail() + "; " + DECLARE_MEANING);
+    }
+    return hasGapAtAmbiguousWatermark
+            && (problem == null || problem.reason() == Reason.RECORD_OVERDUE)
+        ? new Problem(
+            Reason.RECORD_OVERDUE,
+            "the copy lacks the entry at position %d, which is its watermark, so it may be late or lost; %s"
+                .formatted(position, DECLARE_MEANING))
+        : problem;
   }
 
   /** Returns why the copy's lag cannot be told from loss. */
