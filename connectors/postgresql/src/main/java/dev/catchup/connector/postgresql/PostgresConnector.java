@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql;
 
 import dev.catchup.connector.postgresql.copy.PostgresCopy;
 import dev.catchup.connector.postgresql.source.PostgresSource;
+import dev.catchup.connector.support.pacing.PacingClock;
 import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
@@ -55,12 +56,12 @@ public final class PostgresConnector implements SourceConnector, CopyConnector {
   @Override
   public Source configure(Options options, int shardCount) {
     Set<Integer> shards = IntStream.range(0, shardCount).boxed().collect(Collectors.toSet());
-    return PostgresSource.parseOptions(options, shards, shardCount > 1);
+    return PostgresSource.parseOptions(options, shards, shardCount > 1, PacingClock.SYSTEM);
   }
 
   @Override
   public Optional<Source> configureServer(Options options, Set<Integer> shards) {
-    return Optional.of(PostgresSource.parseOptions(options, shards, true));
+    return Optional.of(PostgresSource.parseOptions(options, shards, true, PacingClock.SYSTEM));
   }
 
   @Override

@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -106,13 +105,21 @@ class ContinuousHistoryTest extends PipelineTestBase {
 
   @Test
   void keepsHistoryThroughColumnAddedWhileAgentsAreStopped() throws Exception {
-    assertLaggingAfterDowntime("ALTER TABLE t ADD c int DEFAULT 5");
+    JsonNode verdict = readVerdictAfterDowntime("ALTER TABLE t ADD c int DEFAULT 5");
+
+    assertThat(verdict.path("status").asString()).as("%s", verdict).isEqualTo("LAGGING");
   }
 
   @Test
-  @ExpectedToFail(value = "slots-6", withExceptions = AssertionError.class)
-  void keepsHistoryThroughColumnAddedAndRewrittenWhileAgentsAreStopped() throws Exception {
-    assertLaggingAfterDowntime("ALTER TABLE t ADD c int DEFAULT 5", "VACUUM FULL t");
+  void answersUnknownForColumnAddedAndRewrittenWhileAgentsAreStopped() throws Exception {
+    // No part of the server then has the value that the rows' earlier versions had in the column.
+    JsonNode verdict =
+        readVerdictAfterDowntime("ALTER TABLE t ADD c int DEFAULT 5", "VACUUM FULL t");
+
+    assertThat(verdict.path("reason").asString()).isEqualTo("history_unavailable");
+    copy.executeSql("ALTER SUBSCRIPTION s ENABLE");
+    cluster.waitUntilVerified(VIEW, primary);
+    cluster.assertNeverMissing(VIEW);
   }
 
   @Test
@@ -212,7 +219,7 @@ class ContinuousHistoryTest extends PipelineTestBase {
   }
 
   /** Runs {@code commands} on both servers while no source agent is running. */
-  private void assertLaggingAfterDowntime(String... commands) throws Exception {
+  private JsonNode readVerdictAfterDowntime(String... commands) throws Exception {
     startStoppedSubscriber("1GB");
     SOURCE_AGENTS.forEach(cluster::stopAgent);
     cluster.waitForStatus(VIEW, "UNKNOWN");
@@ -222,12 +229,10 @@ class ContinuousHistoryTest extends PipelineTestBase {
       cluster.startAgent(name);
     }
 
-    JsonNode verdict =
-        cluster.waitForVerdict(
-            VIEW,
-            candidate ->
-                !candidate.path("status").asString().equals("UNKNOWN")
-                    || candidate.path("reason").asString().equals("history_unavailable"));
-    assertThat(verdict.path("status").asString()).as("%s", verdict).isEqualTo("LAGGING");
+    return cluster.waitForVerdict(
+        VIEW,
+        candidate ->
+            !candidate.path("status").asString().equals("UNKNOWN")
+                || candidate.path("reason").asString().equals("history_unavailable"));
   }
 }

@@ -13,7 +13,6 @@ import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.WatermarkSource;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -21,8 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads from a URL that lists a primary and its standby. */
 class HostSelectionTest {
@@ -74,6 +71,7 @@ class HostSelectionTest {
     try (SourceReader reader = configureSource(url).openReader("reader", Set.of(0), Map.of())) {
       sink.readToHead(reader, 0);
       standby.executeSql("SELECT pg_promote()", "INSERT INTO t VALUES (1)");
+      primary.setParameter("default_transaction_read_only", "on");
       TestCluster.awaitMinute()
           .pollInSameThread()
           .ignoreExceptionsInstanceOf(IOException.class)
@@ -126,27 +124,29 @@ class HostSelectionTest {
     assertThatThrownBy(source::checkStore).hasMessageContaining("two writable primaries");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void endsSessionWhenFormerPrimaryTakesWrite(boolean commits) throws Exception {
+  @Test
+  void endsSessionWhenAnIdleFormerPrimaryReturns() throws Exception {
     standby.executeSql("SELECT pg_promote()");
     primary.stopServer("fast");
-    Source source = configureSource(url);
-    try (SourceReader reader = source.openReader("reader", Set.of(0), Map.of())) {
+    try (SourceReader reader = configureSource(url).openReader("reader", Set.of(0), Map.of())) {
       sink.readToHead(reader, 0);
-      primary.startServer();
-      try (Connection writer = primary.openConnection()) {
-        writer.setAutoCommit(commits);
 
-        TestCluster.awaitMinute()
-            .pollInSameThread()
-            .untilAsserted(
-                () -> {
-                  writer.createStatement().execute("INSERT INTO t SELECT count(*) FROM t");
-                  assertThatThrownBy(() -> reader.readEntries(sink, Duration.ofSeconds(1)))
-                      .hasMessageContaining("two writable primaries");
-                });
-      }
+      primary.startServer();
+
+      sink.readUntil(
+          reader, () -> String.valueOf(sink.getLastFailure()).contains("two writable primaries"));
+    }
+  }
+
+  @Test
+  void refusesPrimariesOfTwoSystemsButNotTwoAddressesOfOneServer() throws Exception {
+    String repeatedUrl = primary.getUrl().replace("//", "//localhost:" + primary.getPort() + ",");
+    assertThat(configureSource(repeatedUrl).checkStore()).hasSize(1);
+
+    try (TestServer other = TestServer.startPrimary()) {
+      String mixedUrl = other.getUrl().replace("//", "//" + primary.getAddress() + ",");
+      assertThatThrownBy(configureSource(mixedUrl)::checkStore)
+          .hasMessageContaining("two writable primaries");
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
 import dev.catchup.connector.contract.ServerProbe;
 import dev.catchup.connector.postgresql.server.Database;
@@ -27,9 +28,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PostgresSourceTest extends TableSourceContract {
+  private static final String SHORT_TEXT = "x".repeat(100);
   private static final String LARGE_TEXT = "x".repeat(5000);
   private static final String SLOT_COUNT_QUERY = "SELECT count(*) FROM pg_replication_slots";
 
@@ -131,6 +132,19 @@ class PostgresSourceTest extends TableSourceContract {
   }
 
   @Test
+  void advisesKeyForTableWithFullIdentity() throws Exception {
+    server.createTable("a int");
+    server.executeSql("ALTER TABLE t REPLICA IDENTITY FULL");
+    Source source =
+        new PostgresConnector()
+            .configure(new MapOptions(Map.of("url", server.getUrl(), "table", "t")));
+
+    assertThatThrownBy(source::checkStore)
+        .hasMessageContaining("needs a primary key")
+        .hasMessageNotContainingAny("NOTHING", "would fail");
+  }
+
+  @Test
   void completesUnchangedToastValue() throws Exception {
     createToastTable();
 
@@ -157,12 +171,12 @@ class PostgresSourceTest extends TableSourceContract {
   }
 
   @Test
-  @ExpectedToFail(value = "K96", withExceptions = AssertionError.class)
   void completesToastValueThatWasReplacedAfterKeyUpdate() throws Exception {
     createToastTable();
 
     assertThat(readChanges("UPDATE t SET k = 2", "UPDATE t SET body = 'later'"))
-        .doesNotContain("2=");
+        .hasSize(3)
+        .satisfies(entries -> assertThat(entries.get(1)).startsWith("2=").contains(LARGE_TEXT));
   }
 
   @Test
@@ -190,11 +204,10 @@ class PostgresSourceTest extends TableSourceContract {
 
   @Test
   void provesToastValueOfKeyUpdateInSavepointOnceTheFeedPassesItsRead() throws Exception {
-    createToastTable();
-    server.executeSql("UPDATE t SET k = 0");
+    createShortToastTable();
 
-    assertThat(readChanges("BEGIN; SAVEPOINT s; UPDATE t SET k = 1; COMMIT"))
-        .containsExactly("0=null", "1=", formatToastEntry(1, LARGE_TEXT));
+    assertThat(readChanges("BEGIN; SAVEPOINT s; UPDATE t SET k = 2, padding = NULL; COMMIT"))
+        .containsExactly("1=null", "2=", formatShortToastEntry(SHORT_TEXT));
   }
 
   @Test
@@ -208,25 +221,20 @@ class PostgresSourceTest extends TableSourceContract {
 
   @Test
   void neverCompletesKeyUpdateWithLaterToastValue() throws Exception {
-    createToastTable();
-    server.executeSql("UPDATE t SET k = 0");
+    createShortToastTable();
 
-    assertThat(readChanges("UPDATE t SET k = 1", "UPDATE t SET body = 'later'"))
-        .containsExactly("0=null", "1=", formatToastEntry(1, "later"));
+    assertThat(readChanges("UPDATE t SET k = 2, padding = NULL", "UPDATE t SET body = 'later'"))
+        .containsExactly("1=null", "2=", formatShortToastEntry("later"));
   }
 
   @Test
   void completesShortToastValueOnlyFromItsOwnCommit() throws Exception {
-    String shortText = "x".repeat(100);
-    // The inline padding forces the short value out of line.
-    server.createTable(
-        "k int PRIMARY KEY, v int, body text STORAGE EXTERNAL, padding text STORAGE PLAIN");
-    server.executeSql("INSERT INTO t VALUES (1, 1, '%s', '%s')".formatted(shortText, LARGE_TEXT));
+    createShortToastTable();
 
     assertThat(readChanges("UPDATE t SET v = 2, padding = NULL"))
         .singleElement()
         .asString()
-        .contains(shortText);
+        .contains(SHORT_TEXT);
     assertThat(readChanges("UPDATE t SET v = 3", "UPDATE t SET body = 'later'"))
         .containsExactly("1=", "1={\"k\":1,\"v\":3,\"body\":\"later\",\"padding\":null}");
   }
@@ -457,6 +465,17 @@ class PostgresSourceTest extends TableSourceContract {
   private static void createToastTable() throws SQLException {
     server.createTable("k int PRIMARY KEY, v int, body text STORAGE EXTERNAL");
     server.executeSql("INSERT INTO t VALUES (1, 1, '" + LARGE_TEXT + "')");
+  }
+
+  /** The inline padding forces a value out of line that is too short to get a hash. */
+  private static void createShortToastTable() throws SQLException {
+    server.createTable(
+        "k int PRIMARY KEY, v int, body text STORAGE EXTERNAL, padding text STORAGE PLAIN");
+    server.executeSql("INSERT INTO t VALUES (1, 1, '%s', '%s')".formatted(SHORT_TEXT, LARGE_TEXT));
+  }
+
+  private static String formatShortToastEntry(String body) {
+    return "2={\"k\":2,\"v\":1,\"body\":\"%s\",\"padding\":null}".formatted(body);
   }
 
   private static String formatToastEntry(int value, String body) {

@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.contract.RecordingSourceSink;
@@ -11,6 +12,7 @@ import dev.catchup.spi.SourceReader;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** A rewrite removes the initial values of added columns from the catalog. */
 class RewriteTest extends PipelineTestBase {
@@ -64,6 +66,36 @@ class RewriteTest extends PipelineTestBase {
     primary.executeSql("ALTER TABLE t ALTER c TYPE numeric(10, 1)");
 
     cluster.waitForRecordCount(VIEW, 1);
+  }
+
+  @Test
+  void confirmsNoRowOfSubscriberThatIsBehindBackfillOfRoundedColumn() throws Exception {
+    replicateCommand("ALTER TABLE t ADD c numeric(10, 2)");
+    primary.executeSql("UPDATE t SET c = 1.25");
+    createSubscription(true);
+    startCluster("subscription", "watermark: contiguous");
+    cluster.waitUntilVerified(VIEW, primary);
+    copy.executeSql("ALTER SUBSCRIPTION s DISABLE");
+    await().until(() -> copy.queryText("SELECT pid FROM pg_stat_subscription") == null);
+
+    primary.executeSql("ALTER TABLE t ALTER c TYPE numeric(12, 1); UPDATE t SET c = c + 1");
+    long head = readHead();
+    cluster.waitForVerdict(VIEW, verdict -> verdict.at("/source/position").asLong(0) >= head);
+    copy.executeSql("ALTER TABLE t ALTER c TYPE numeric(12, 1)");
+
+    // Longer than gap_timeout.
+    JsonNode verdict =
+        cluster.waitForVerdict(
+            VIEW,
+            each ->
+                each.path("reason_age_seconds").asDouble(0) > 5
+                    || !each.path("findings").isEmpty());
+    assertThat(verdict.path("reason_detail").asString(""))
+        .as("%s", verdict)
+        .contains("when that projection was built");
+    copy.executeSql("ALTER SUBSCRIPTION s ENABLE");
+    cluster.waitUntilVerified(VIEW, primary);
+    cluster.assertNeverMissing(VIEW);
   }
 
   private static Source configureSource() {

@@ -12,8 +12,10 @@ import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.server.WalBudget;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.Copy;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
+import dev.catchup.spi.Source;
 import dev.catchup.spi.ViewDefinition;
 import java.io.ByteArrayOutputStream;
 import java.io.InterruptedIOException;
@@ -36,7 +38,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that the connector does no harm to the servers that it reads. */
 class ServerSafetyTest {
@@ -164,24 +165,21 @@ class ServerSafetyTest {
   }
 
   @Test
-  @ExpectedToFail(value = "K59", withExceptions = AssertionError.class)
-  void keepsSharedBuffersWhileReadingToastValues() throws Exception {
+  void warnsOfToastValuesThatEvictSharedBuffers() throws Exception {
+    MapOptions options = new MapOptions(Map.of("url", primary.getUrl(), "table", "t"));
+    Source source = new PostgresConnector().configure(options);
+    Copy copy = new PostgresConnector().configure(options, List.of());
     primary.executeSql(
-        "ALTER TABLE t ALTER a SET STORAGE EXTERNAL",
-        "INSERT INTO t SELECT i, repeat('x', 8000) FROM generate_series(1, 2000) i",
-        "CHECKPOINT",
-        "SELECT pg_buffercache_evict_all()");
+        "INSERT INTO t SELECT i, repeat('x', 1000) FROM generate_series(1, 16000) i");
+    assertThat(source.checkStore()).noneMatch(note -> note.contains("shared_buffers"));
+    assertThat(copy.checkStore()).isEmpty();
 
-    new RecordingRowListener().readSnapshot(primary);
+    primary.executeSql(
+        "TRUNCATE t; ALTER TABLE t ALTER a SET STORAGE EXTERNAL",
+        "INSERT INTO t SELECT i, repeat('x', 8000) FROM generate_series(1, 2000) i");
 
-    // A ring buffer would stay far below a quarter of the 4,096 buffers.
-    assertThat(
-            primary.queryLong(
-                """
-                SELECT count(*) FROM pg_buffercache b, pg_class c
-                WHERE c.oid = 't'::regclass AND b.relfilenode = pg_relation_filenode(c.reltoastrelid)
-                """))
-        .isLessThan(1024);
+    assertThat(source.checkStore()).anyMatch(note -> note.contains("shared_buffers (32MB)"));
+    assertThat(copy.checkStore()).singleElement().asString().contains("TOAST values");
   }
 
   @Test

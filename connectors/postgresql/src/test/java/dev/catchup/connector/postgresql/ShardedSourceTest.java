@@ -194,7 +194,7 @@ class ShardedSourceTest {
           DROP TABLE s1.t                                                         | does not exist
           ALTER PUBLICATION p DROP TABLE s1.t                                     | no publication
           ALTER PUBLICATION p DROP TABLE s1.t; CREATE PUBLICATION small FOR TABLE s1.t | ALTER PUBLICATION "p" ADD TABLE s1.t
-          ALTER TABLE s1.t REPLICA IDENTITY NOTHING                               | needs a primary key
+          ALTER TABLE s1.t REPLICA IDENTITY NOTHING                               | has REPLICA IDENTITY NOTHING
           """)
   void keepsOtherHistoriesWhileOneTableIsUnusable(String command, String expectedDetail)
       throws Exception {

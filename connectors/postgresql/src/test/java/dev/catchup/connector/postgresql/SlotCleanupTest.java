@@ -87,9 +87,14 @@ class SlotCleanupTest extends PipelineTestBase {
           new PostgresConnector()
               .configure(
                   createOptions(primary.getUrl().replace("//", "//" + former.getAddress() + ",")));
-      createIdleSlot(source);
+      createIdleSlot(new PostgresConnector().configure(createOptions(former.getUrl())));
       waitForSlots(former, "count(*) FILTER (WHERE NOT active)", 1);
-      assertThat(source.maintainDurableReader("test.agent")).isPresent();
+      primary.setParameter("default_transaction_read_only", "on");
+      try {
+        assertThat(source.maintainDurableReader("test.agent")).isPresent();
+      } finally {
+        primary.setParameter("default_transaction_read_only", "off");
+      }
       assertThat(former.queryLong("SELECT count(*)" + SLOTS)).isOne();
 
       former.stopServer("fast");

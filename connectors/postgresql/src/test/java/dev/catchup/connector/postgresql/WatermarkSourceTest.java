@@ -2,8 +2,11 @@ package dev.catchup.connector.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.server.ReplicationSlot;
 import dev.catchup.connector.postgresql.watermark.PostgresWatermarkConnector;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.WatermarkSource;
@@ -35,6 +38,42 @@ class WatermarkSourceTest extends PipelineTestBase {
     primary.executeSql("SELECT pg_replication_slot_advance('sink', '%s')".formatted(skippedLsn));
 
     cluster.waitForFindings(VIEW, "absent:11");
+  }
+
+  @Test
+  void refusesSlotThatDebeziumReadsAlsoWhileItIsDisconnected() throws Exception {
+    primary.executeSql("CREATE ROLE observer LOGIN");
+    String url = primary.getUrl().replace("=postgres", "=observer");
+    String debeziumUrl = primary.getUrl() + "&ApplicationName=Debezium%20Streaming";
+    try (WatermarkSource.Reader reader =
+        new PostgresWatermarkConnector()
+            .configure(new MapOptions(Map.of("url", url, "slot", "cdc")))
+            .openReader(Set.of(0))) {
+      primary.executeSql("SELECT pg_create_logical_replication_slot('cdc', 'pgoutput')");
+      assertThat(reader.readWatermarks()).hasSize(1);
+      try (ReplicationSlot slot =
+          new ReplicationSlot(
+              new Database(new MapOptions(Map.of("url", debeziumUrl)), "any")
+                  .openReplicationConnection())) {
+        slot.adoptSlot("cdc");
+        slot.startStream("p", 0);
+        await()
+            .pollInSameThread()
+            .untilAsserted(
+                () ->
+                    assertThatThrownBy(reader::readWatermarks)
+                        .isInstanceOf(ConfigurationMismatchException.class)
+                        .hasMessageContaining("Debezium reads the slot 'cdc'"));
+      }
+      await()
+          .until(
+              () ->
+                  primary.queryLong(
+                          "SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'cdc' AND active")
+                      == 0);
+
+      assertThatThrownBy(reader::readWatermarks).isInstanceOf(ConfigurationMismatchException.class);
+    }
   }
 
   @Test

@@ -3,8 +3,10 @@ package dev.catchup.connector.postgresql.copy;
 import static java.util.Objects.requireNonNull;
 
 import dev.catchup.connector.postgresql.feed.ServerSession;
+import dev.catchup.connector.postgresql.scan.CacheFootprint;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.table.TableLocation;
+import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.connector.support.key.RecordLayout;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyReader;
@@ -113,8 +115,8 @@ public record PostgresCopy(
   public List<String> checkStore() throws IOException {
     try (ServerSession session =
         ServerSession.openSession(tables.values().stream().distinct().toList())) {
-      session.checkTables(new CopySelector(this));
-      return List.of();
+      List<TableSchema> schemas = session.checkTables(new CopySelector(this));
+      return CacheFootprint.findNote(session.getConnection(), schemas).stream().toList();
     } catch (SQLException e) {
       throw Database.convertException(e);
     }

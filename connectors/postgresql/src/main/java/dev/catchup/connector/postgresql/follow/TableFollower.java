@@ -94,12 +94,11 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
         new TableFollower(
             session, schema, new ChangeApplier.Progress(position, state.rowCount()), true);
     follower.index.forgetRows();
-    follower.unloggedChanges.restorePositions(state.changePositions());
-    follower.unloggedChanges.recordColumns(
-        state.schema().compareColumns(schema), schema, state.fileSignature());
+    follower.unloggedChanges.restoreState(state);
+    follower.unloggedChanges.recordColumns(state, schema);
     follower.scrubber.restartPass(
         schema,
-        state.fileSignature() != FollowerState.computeFileSignature(schema)
+        state.fileSignature() != FollowerState.computeFileSignature(schema.relations())
             || schema.keyConstraint() == TableSchema.KeyConstraint.NONE);
     follower.startFeed(channel, state.schema(), Positions.NONE);
     follower.getFeed().expectLastCommit(state.lastCommit());
@@ -131,7 +130,9 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
         applier.getProgress().rowCount(),
         scrubber.needsVerification()
             ? FollowerState.NO_FILES
-            : FollowerState.computeFileSignature(schema),
+            : FollowerState.computeFileSignature(schema.relations()),
+        schema.relations().listFileNodes(),
+        unloggedChanges.getAttachmentIds(),
         schema.publicationVersions(),
         getChangePositions(),
         getFeed().getLastCommit());
@@ -255,14 +256,14 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     if (newSchema.equals(schema)) {
       return;
     }
-    SchemaSignature signature = SchemaSignature.createSignature(schema);
+    FollowerState state = createState();
+    SchemaSignature signature = state.schema();
     SchemaSignature.Difference difference = signature.compareColumns(newSchema);
-    if (!createState().hasSameFeed(newSchema) || (merger != null && !difference.isEmpty())) {
+    if (!state.hasSameFeed(newSchema) || (merger != null && !difference.isEmpty())) {
       throw new SnapshotRequiredException("its definition changed");
     }
     boolean needsVerification = mayHaveOtherRows(newSchema.relations());
-    unloggedChanges.recordColumns(
-        difference, newSchema, FollowerState.computeFileSignature(schema));
+    unloggedChanges.recordColumns(state, newSchema);
     // A new scale or length may change the index's hashes. The verification then asks the listener,
     // which compares only the columns that it reads.
     boolean isRetyped = merger == null && needsVerification && hasRetypedColumn(newSchema);

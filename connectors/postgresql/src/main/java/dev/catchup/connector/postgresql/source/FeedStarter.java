@@ -9,13 +9,13 @@ import dev.catchup.connector.postgresql.stream.FeedRouter;
 import dev.catchup.connector.postgresql.stream.TableChannel;
 import dev.catchup.connector.postgresql.table.InitialValues;
 import dev.catchup.connector.postgresql.table.TableSchema;
-import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.TransferResult;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ final class FeedStarter {
     SNAPSHOT
   }
 
-  private final ReadBudget budget;
+  private final ScrubPolicy policy;
   private final AtomicReference<InitialValues> initialValues;
   private TransactionHorizon horizon;
   private @Nullable ResumePoint resumePoint;
@@ -56,11 +56,11 @@ final class FeedStarter {
   private long startPosition = Positions.MAX;
 
   FeedStarter(
-      ReadBudget budget,
+      ScrubPolicy policy,
       @Nullable ResumePoint resumePoint,
       AtomicReference<InitialValues> initialValues) {
     this.initialValues = initialValues;
-    this.budget = budget;
+    this.policy = policy;
     this.resumePoint = resumePoint;
     horizon = new TransactionHorizon(resumePoint);
   }
@@ -71,6 +71,16 @@ final class FeedStarter {
 
   OptionalLong findResumePosition() {
     return resumePoint == null ? OptionalLong.empty() : OptionalLong.of(resumePoint.position());
+  }
+
+  Optional<String> findResumePublication() {
+    return Optional.ofNullable(resumePoint)
+        .map(point -> ResumeToken.parseToken(point.token()).publication());
+  }
+
+  /** Keeps the slot's commits for a resumption in a later session. */
+  void deferResumption() {
+    startPosition = 0;
   }
 
   /** Returns {@link Positions#MAX} while the shard needs nothing of the slot. */
@@ -144,13 +154,14 @@ final class FeedStarter {
       throws SQLException, IOException {
     if (snapshot == null) {
       snapshot = new PendingSnapshot(listener.session());
-      startPosition = snapshot.getStartPosition();
-      pacer = new SnapshotPacer(listener, budget, startPosition);
+      pacer = new SnapshotPacer(listener, policy);
       resumePoint = null;
       needsSnapshot = false;
     }
     TableFollower follower = snapshot.continueSnapshot(timeout, pacer, listener);
     if (follower != null) {
+      // The first checkpoint follows all that the channel has.
+      startPosition = listener.session().getServer().getRouter().getPosition();
       snapshot.close();
       snapshot = null;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import dev.catchup.connector.postgresql.feed.ServerSession;
+import dev.catchup.connector.postgresql.scan.CacheFootprint;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.SlotCatalog;
 import dev.catchup.connector.postgresql.table.JsonEncoder;
@@ -14,6 +15,7 @@ import dev.catchup.connector.postgresql.table.SchemaReader;
 import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.connector.support.key.CompositeKeys;
+import dev.catchup.connector.support.pacing.PacingClock;
 import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.Source;
@@ -78,7 +80,7 @@ public final class PostgresSource implements Source {
 
   /** The slot of a source that {@code isSharded} keeps its name when tables come and go. */
   public static PostgresSource parseOptions(
-      Options options, Set<Integer> shards, boolean isSharded) {
+      Options options, Set<Integer> shards, boolean isSharded, PacingClock clock) {
     // Only a primary knows the head. With several hosts in the URL, this also follows a failover.
     Database primary = new Database(options, Database.PRIMARY);
     Optional<Database> standby =
@@ -88,12 +90,12 @@ public final class PostgresSource implements Source {
     SortedMap<Integer, TableLocation> tables =
         TableLocation.parseOptions(options, standby.orElse(primary), shards);
     TableLocation.requireDistinctTables(tables);
-    ReadBudget budget = new ReadBudget(ReadBudget.parseRate(options));
+    ReadBudget budget = new ReadBudget(ReadBudget.parseRate(options), clock::readNanos);
     return new PostgresSource(
         tables,
         standby.isPresent() ? primary : null,
         isSharded ? "" : tables.firstEntry().getValue().name(),
-        new ScrubPolicy(options.findDuration("scrub_period"), budget, 1, System::nanoTime));
+        new ScrubPolicy(options.findDuration("scrub_period"), budget, 1, clock));
   }
 
   @Override
@@ -210,7 +212,10 @@ public final class PostgresSource implements Source {
           head.checkHistory(session);
         }
       }
-      session.checkTables(TableSchema::selectPublishedColumns);
+      List<TableSchema> schemas = session.checkTables(TableSchema::selectPublishedColumns);
+      if (remotePrimary == null) {
+        CacheFootprint.findNote(session.getConnection(), schemas).ifPresent(notes::add);
+      }
       if (!session.getSettings().boundsSlots()) {
         notes.add(
             "max_slot_wal_keep_size is unlimited, so the source agents use temporary replication"

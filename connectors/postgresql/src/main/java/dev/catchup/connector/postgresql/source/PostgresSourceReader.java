@@ -68,7 +68,7 @@ final class PostgresSourceReader implements SourceReader {
     }
     if (hasEveryTableFailed()) {
       // No table needs the slot, and the next session may choose another publication.
-      close();
+      releaseSession();
       if (tables.size() == 1) {
         throw requireNonNull(tables.getFirst().getFailure());
       }
@@ -92,7 +92,7 @@ final class PostgresSourceReader implements SourceReader {
       if (session != null && hasSlot) {
         useSession(session.server()::keepSlot);
       } else {
-        close();
+        releaseSession();
       }
     } catch (IOException e) {
       LOGGER.info("Closing the idle session of the source: {}", e.getMessage());
@@ -101,6 +101,18 @@ final class PostgresSourceReader implements SourceReader {
 
   @Override
   public void close() {
+    if (session != null && session.server().getSlot().isDurable()) {
+      LOGGER.warn(
+          "The replication slot {} stays, and retains WAL up to max_slot_wal_keep_size. Unless this"
+              + " agent will run again, release it with 'catchup release-agent --config FILE AGENT',"
+              + " or with: SELECT pg_drop_replication_slot('{}')",
+          session.server().getSlot().getName(),
+          session.server().getSlot().getName());
+    }
+    releaseSession();
+  }
+
+  private void releaseSession() {
     try (var _ = feed.acquireLock()) {
       closeSession(false);
     }
@@ -119,7 +131,13 @@ final class PostgresSourceReader implements SourceReader {
 
   private void readServer(SourceSink sink, Duration timeout) throws SQLException, IOException {
     if (publicationSwitch != null && publicationSwitch.trySwitchTables()) {
-      slotStarter.setMinStartPosition(publicationSwitch.getPosition());
+      // A table whose resumption was deferred has passed an earlier switch to that publication.
+      Optional<String> newName = Optional.of(publicationSwitch.getPublication());
+      slotStarter.setMinStartPosition(
+          tables.stream()
+              .filter(table -> table.getStarter().findResumePublication().equals(newName))
+              .flatMapToLong(table -> table.getStarter().findResumePosition().stream())
+              .reduce(publicationSwitch.getPosition(), Math::min));
       closeSession(false);
       tables.forEach(table -> table.beginRead(sink));
     }
@@ -139,8 +157,10 @@ final class PostgresSourceReader implements SourceReader {
                 + " and a checkpoint is written");
       }
     }
+    // During a scan the feed goes to the table's channel, so that the slot retains no WAL for it.
     if (current.server().getSlot().isStreaming()
-        || tables.stream().anyMatch(SourceTable::hasFollower)) {
+        || tables.stream()
+            .anyMatch(table -> table.hasFollower() || table.getStarter().isScanning())) {
       readFeed(current, sink, timeout);
     } else {
       current.server().sendHeartbeat();
@@ -182,8 +202,7 @@ final class PostgresSourceReader implements SourceReader {
     for (SourceTable table : starting) {
       table.continueTransfer();
     }
-    boolean isFeedRead = tables.stream().anyMatch(SourceTable::hasFollower);
-    bulkReader.continueSnapshots(isFeedRead ? timeout.dividedBy(2) : timeout, sink);
+    bulkReader.continueSnapshots(timeout.dividedBy(2), sink);
   }
 
   private void readFeed(Session current, SourceSink sink, Duration timeout)

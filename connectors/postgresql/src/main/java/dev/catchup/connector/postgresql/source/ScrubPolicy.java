@@ -1,11 +1,11 @@
 package dev.catchup.connector.postgresql.source;
 
+import dev.catchup.connector.support.pacing.PacingClock;
 import dev.catchup.connector.support.pacing.ReadBudget;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 
 /** How often and how fast the tables of a source's server are read again. Thread-safe. */
 final class ScrubPolicy {
@@ -19,7 +19,7 @@ final class ScrubPolicy {
 
   private final ReadBudget budget;
   private final int agentCount;
-  private final LongSupplier nanoClock;
+  private final PacingClock clock;
   private final Map<String, Long> byteCountsByTable = new HashMap<>();
   private long totalByteCount;
 
@@ -28,14 +28,11 @@ final class ScrubPolicy {
 
   /** {@code agentCount} source agents share the budget, and each of them reads every table. */
   ScrubPolicy(
-      Optional<Duration> declaredPeriod,
-      ReadBudget budget,
-      int agentCount,
-      LongSupplier nanoClock) {
+      Optional<Duration> declaredPeriod, ReadBudget budget, int agentCount, PacingClock clock) {
     this.declaredPeriod = declaredPeriod;
     this.budget = budget;
     this.agentCount = agentCount;
-    this.nanoClock = nanoClock;
+    this.clock = clock;
   }
 
   ReadBudget getBudget() {
@@ -46,8 +43,12 @@ final class ScrubPolicy {
     return agentCount;
   }
 
+  PacingClock getClock() {
+    return clock;
+  }
+
   long readNanos() {
-    return nanoClock.getAsLong();
+    return clock.readNanos();
   }
 
   /** Returns the option {@code scrub_period}. */
@@ -75,7 +76,7 @@ final class ScrubPolicy {
   }
 
   ScrubPolicy withAgentCount(int newAgentCount) {
-    return new ScrubPolicy(findDeclaredPeriod(), budget, newAgentCount, nanoClock);
+    return new ScrubPolicy(findDeclaredPeriod(), budget, newAgentCount, clock);
   }
 
   void adoptLimits(ScrubPolicy other) {

@@ -74,7 +74,7 @@ final class SourceTable {
     this.shard = shard;
     this.location = location;
     this.scrubPolicy = scrubPolicy;
-    starter = new FeedStarter(scrubPolicy.getBudget(), resumePoint, initialValues);
+    starter = new FeedStarter(scrubPolicy, resumePoint, initialValues);
     checkpointToken = resumePoint == null ? null : ResumeToken.parseToken(resumePoint.token());
   }
 

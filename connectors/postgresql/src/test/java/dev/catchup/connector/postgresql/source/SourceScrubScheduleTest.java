@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.connector.postgresql.FakeClock;
 import dev.catchup.connector.postgresql.RecordingRowListener;
 import dev.catchup.connector.postgresql.TestServer;
 import dev.catchup.connector.postgresql.follow.TableFollower;
@@ -22,8 +23,8 @@ class SourceScrubScheduleTest {
 
   private static TestServer server;
 
-  private long nowNanos;
-  private final ReadBudget budget = new ReadBudget(1, () -> nowNanos);
+  private final FakeClock clock = new FakeClock();
+  private final ReadBudget budget = new ReadBudget(1, clock::readNanos);
 
   @BeforeAll
   static void startServer() throws Exception {
@@ -72,7 +73,7 @@ class SourceScrubScheduleTest {
   }
 
   private ScrubPolicy createPolicy(Optional<Duration> period, int agentCount) {
-    return new ScrubPolicy(period, budget, agentCount, () -> nowNanos);
+    return new ScrubPolicy(period, budget, agentCount, clock);
   }
 
   /** Returns the problems of the reads in 4 minutes. */
@@ -82,7 +83,7 @@ class SourceScrubScheduleTest {
       TableFollower follower = listener.scanTable(server);
       assertThat(follower.finishSnapshot(RecordingRowListener.TIMEOUT, listener)).isTrue();
       SourceScrubSchedule schedule = new SourceScrubSchedule(follower, policy);
-      for (; nowNanos < Duration.ofMinutes(4).toNanos(); nowNanos += READ_INTERVAL.toNanos()) {
+      for (; clock.getElapsedTime().toMinutes() < 4; clock.sleep(READ_INTERVAL.toNanos())) {
         Optional.ofNullable(schedule.findProblem()).ifPresent(problems::add);
         if (schedule.getOverdueNanos() >= 0 && !budget.isExhausted()) {
           budget.chargeBytes(schedule.runStep(listener));
