@@ -201,6 +201,7 @@ public final class ReportCodec {
         .setLagEntryCount(progress.lag().entryCount())
         .setApplierLagMillis(progress.lag().applierMillis())
         .setLagUncertaintyMillis(progress.lag().uncertaintyMillis())
+        .setLagExcessMillis(progress.lag().excessMillis())
         .build();
   }
 
@@ -216,7 +217,8 @@ public final class ReportCodec {
             proto.getLagMillis(),
             proto.getLagEntryCount(),
             proto.getApplierLagMillis(),
-            proto.getLagUncertaintyMillis()));
+            proto.getLagUncertaintyMillis(),
+            proto.getLagExcessMillis()));
   }
 
   public static GapGroupProto encodeGapGroup(GapGroup group) {

@@ -176,6 +176,7 @@ public final class FollowedShard {
     Arrays.setAll(keyHighs, index -> entries.get(index).key().high());
     target.prefetchKeys(keyHighs);
     SourceShardCodec.ClockReading now = readClocks();
+    long startIndex = target.getHistory().getEndIndex();
     for (ProjectedEntry entry : entries) {
       target.appendEntry(
           entry.position(),
@@ -188,6 +189,7 @@ public final class FollowedShard {
           .forEach(
               (projection, reason) -> target.addUndecodableReason(entry.key(), projection, reason));
     }
+    target.getHistory().recordArrival(startIndex, now.nanos());
   }
 
   synchronized void deleteAllRecords(long position, long commitTimeMillis) {
@@ -343,7 +345,7 @@ public final class FollowedShard {
       throws IOException {
     SourceShardCodec.ClockReading now = readClocks();
     SavedShard saved =
-        SavedShard.readShard(input, projectionIds, pool, now.nanos(), now::convertToNanos);
+        SavedShard.readShard(input, projectionIds, pool, now.nanos(), now::convertTime);
     synchronized (this) {
       restoreState(saved);
       isCheckpointRequested = false;

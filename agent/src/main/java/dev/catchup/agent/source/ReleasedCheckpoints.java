@@ -8,6 +8,7 @@ import dev.catchup.agent.source.peer.SourceBinding;
 import dev.catchup.agent.support.SourceAssignment;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.source.SourceShardCodec.SaveTime;
 import dev.catchup.protocol.Transport;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,7 +52,11 @@ record ReleasedCheckpoints(ClusterConfig cluster, AgentConfig agent, SourceBindi
           long nowNanos = System.nanoTime();
           SavedShard saved =
               SavedShard.readShard(
-                  input, layout.projectionIds(), layout.pool(), nowNanos, _ -> nowNanos);
+                  input,
+                  layout.projectionIds(),
+                  layout.pool(),
+                  nowNanos,
+                  _ -> new SaveTime(nowNanos, 0));
           status.set(
               SharedShard.createStatus(
                   ShardStatus.Phase.FOLLOWING,

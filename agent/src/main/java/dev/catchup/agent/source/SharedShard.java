@@ -11,6 +11,7 @@ import dev.catchup.core.source.ChunkPool;
 import dev.catchup.core.source.RequiredPositions;
 import dev.catchup.core.source.RequiredPositions.Report;
 import dev.catchup.core.source.SourceShard;
+import dev.catchup.core.source.SourceShardCodec.SaveTime;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
 import java.io.IOException;
@@ -103,7 +104,7 @@ public record SharedShard(
             present.projectionIds(),
             present.pool(),
             shard.readClocks().nanos(),
-            _ -> savedNanos));
+            _ -> new SaveTime(savedNanos, 0)));
   }
 
   private Phase getPhase() {

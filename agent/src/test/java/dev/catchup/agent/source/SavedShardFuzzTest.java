@@ -37,7 +37,7 @@ class SavedShardFuzzTest {
         bytes -> {
           CheckpointInput input =
               new CheckpointInput(new ByteArrayInputStream(bytes), bytes.length);
-          SavedShard.readShard(input, List.of(8L, 9L), createPool(), 0, SAVE_TIME::convertToNanos)
+          SavedShard.readShard(input, List.of(8L, 9L), createPool(), 0, SAVE_TIME::convertTime)
               .state()
               .releaseMemory();
         });

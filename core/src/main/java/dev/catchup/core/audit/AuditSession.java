@@ -485,10 +485,7 @@ public final class AuditSession {
         context.headTimeMillis(),
         inference == null ? current.watermark() : watermark,
         verified,
-        new Progress.Lag(
-            isLagKnown ? lag.millis() : -1,
-            isLagKnown ? lag.entryCount() : -1,
-            applierLag.isExact() ? applierLag.millis() : -1));
+        lag.describeLag(isLagKnown, applierLag));
   }
 
   /** Each key is evaluated from one state of the source, but different keys need not share it. */

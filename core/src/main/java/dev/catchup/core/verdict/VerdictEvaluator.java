@@ -214,18 +214,20 @@ final class VerdictEvaluator {
   }
 
   private boolean isLagging(ViewShard viewShard, AuditResult result) {
-    return result.progress().lag().millis() > getMaxLagMillis(viewShard);
+    Progress.Lag lag = result.progress().lag();
+    return lag.millis() - lag.excessMillis() > getMaxLagMillis(viewShard);
   }
 
   /** A delay between the agents looks like lag, so removing it may also have removed true lag. */
   private @Nullable Failure findLagFailure(ViewShard viewShard, Evidence evidence) {
     Progress.Lag lag = evidence.result().progress().lag();
-    return lag.millis() + lag.uncertaintyMillis()
-            <= getMaxLagMillis(viewShard) + LAG_TOLERANCE_MILLIS
+    long maxMillis = getMaxLagMillis(viewShard);
+    return lag.millis() <= maxMillis
+            && lag.millis() + lag.uncertaintyMillis() <= maxMillis + LAG_TOLERANCE_MILLIS
         ? null
         : createFailure(
             Reason.UNVERIFIED,
-            "the agents took too long to tell whether the lag is within max_lag",
+            "a delay or a restart of the agents hides whether the lag is within max_lag",
             evidence.earliestNanos());
   }
 

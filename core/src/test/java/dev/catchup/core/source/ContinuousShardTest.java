@@ -211,6 +211,6 @@ class ContinuousShardTest {
       throws IOException {
     CheckpointInput input =
         new CheckpointInput(new ByteArrayInputStream(saved.toByteArray()), saved.size());
-    return SourceShardCodec.readShard(input, ids, pool, ClockReading::nanos).shard();
+    return SourceShardCodec.readShard(input, ids, pool, NOW::convertTime).shard();
   }
 }
