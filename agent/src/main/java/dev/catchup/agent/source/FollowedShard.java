@@ -230,12 +230,11 @@ public final class FollowedShard {
   }
 
   public synchronized void markCompacted(long position) {
-    SourceShard target = getState();
-    if (synchronization == null && target.getSnapshotPosition() != Positions.NONE) {
+    if (synchronization == null && getState().getSnapshotPosition() != Positions.NONE) {
       // A snapshot that overlapped writes hides the versions through its end.
-      target.beginSnapshot(position, null);
+      getState().beginSnapshot(position, null);
     }
-    target.markCompacted(position);
+    getState().markCompacted(position);
   }
 
   public void markSynchronized(long head, long requestedNanos, String token) {

@@ -86,6 +86,7 @@ record KeyEvaluator(
         traits
             | Trait.LATER_WRITE.getMaskIf(Math.max(latest.position(), minThreshold) > watermark)
             | Trait.REMOVED.getMaskIf(wasRemoved)
+            | Trait.DROPPED_VERSION.getMaskIf(mayBeDroppedVersion(key))
             | Trait.AT_REST.getMaskIf(isAtRest(latest))
             | Trait.UNWRITTEN.getMaskIf(!latest.isWritten()));
   }
@@ -260,6 +261,17 @@ record KeyEvaluator(
         && (key.isAssumed()
             ? key.heldPosition <= key.validUntil && !isAssumptionRefuted(key)
             : key.heldPosition >= 0 && key.heldPosition < key.oldestVersion.position());
+  }
+
+  /** A version of a snapshot has no exact position, so damage to it may keep any lower one. */
+  private boolean mayBeDroppedVersion(Deviation key) {
+    SourceVersion oldest = key.oldestVersion;
+    return key.heldFingerprint != ABSENT
+        && key.validUntil == Positions.NONE
+        && key.heldPosition >= 0
+        && key.heldPosition <= source.getHistoryFloor()
+        && (!oldest.isWritten()
+            || Math.max(key.heldPosition, source.getSnapshotPosition()) < oldest.position());
   }
 
   /** Returns whether a version has the held content, or one that cannot be compared may have it. */

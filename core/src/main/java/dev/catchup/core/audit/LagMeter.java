@@ -86,7 +86,8 @@ final class LagMeter {
     boolean lacksOtherEntry =
         model.getCursor() < position
             ? LongStream.range(firstEntry, lastEntry)
-                .anyMatch(entry -> !history.isDelete(entry) || isHeld(model.getState(getKey(entry))))
+                .anyMatch(
+                    entry -> !history.isDelete(entry) || isHeld(model.getState(getKey(entry))))
             : model
                 .streamLateKeys()
                 .filter(key -> key.validUntil < position)

@@ -227,7 +227,8 @@ record GapRule(
 
   /** An old position alone explains no content: after a snapshot, most records have one. */
   private static boolean isKnownVersion(KeyState state) {
-    return state.hasTrait(OLDER_VERSION) && state.validUntil() != Positions.NONE;
+    return state.hasTrait(KeyState.Trait.DROPPED_VERSION)
+        || (state.hasTrait(OLDER_VERSION) && state.validUntil() != Positions.NONE);
   }
 
   /** Returns whether the key keeps the verified position from rising, so it may be skipped. */

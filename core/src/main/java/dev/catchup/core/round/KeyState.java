@@ -64,7 +64,9 @@ public record KeyState(
     /** A correct key that ends the verified prefix; {@code position} is the entry that it lacks. */
     OLDEST_PENDING(2048),
     /** A copy without a watermark held a version of the key, and then removed it. */
-    REMOVED(4096);
+    REMOVED(4096),
+    /** The stored position precedes the key's known versions, so a dropped entry may explain it. */
+    DROPPED_VERSION(32768);
 
     private final int mask;
 

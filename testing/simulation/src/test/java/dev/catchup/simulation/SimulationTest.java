@@ -1,7 +1,6 @@
 package dev.catchup.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +16,7 @@ class SimulationTest {
   void keepsEveryInvariant() {
     List<String> failures = new ArrayList<>();
 
-    long findingCount = Simulation.runSeeds(0, SEED_COUNT, failures::add);
+    long findingCount = Simulation.runSeeds(0, SEED_COUNT, failures::add).findingCount();
 
     assertThat(failures).isEmpty();
     assertThat(findingCount).as("findings that the faults led to").isGreaterThan(SEED_COUNT);
@@ -31,40 +30,23 @@ class SimulationTest {
         557867, 611866, 729951, 735781, 789902, 790235, 814919, 952122, 772644, 722879, 808789,
         910009, 958707, 11215, 502784, 516556, 526158, 553229, 559418, 527974, 544362, 7700343,
         7705175, 7707558, 7711325, 7717190, 7716090, 7719016, 101726, 102468, 4192, 18695, 20480,
-        21019, 8001030, 8014280, 8003607
+        21019, 8001030, 8014280, 8003607, 813528, 9147727, 836589, 918266, 3003293, 9120550
       })
   void keepsEveryInvariantForEarlierFailures(long seed) {
-    assertThatNoException().isThrownBy(() -> Simulation.runSeed(seed, null));
+    assertThat(Simulation.runSeed(seed, null).inferenceErrorCount()).isZero();
   }
 
-  @Test
-  @ExpectedToFail(value = "K22", withExceptions = AssertionError.class)
-  void infersNoWatermarkAheadOfWorkers() {
-    Simulation.runSeed(227156, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "K22", withExceptions = AssertionError.class)
-  void infersNoWatermarkFromBacklogThatIsCopiedByHand() {
-    Simulation.runSeed(547188, null);
+  /** The copy's writes are those of an applier that has skipped entries: see K22's proof. */
+  @ParameterizedTest
+  @ValueSource(longs = {227156, 547188, 755639, 769146, 9002630, 9034506})
+  void countsAnInferredWatermarkThatIsAheadOfTheApplier(long seed) {
+    assertThat(Simulation.runSeed(seed, null).inferenceErrorCount()).isOne();
   }
 
   @Test
   @ExpectedToFail(value = "K36", withExceptions = AssertionError.class)
   void reportsRemovalsBeyondTheKeyLimit() {
     Simulation.runSeed(543761, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "K22", withExceptions = AssertionError.class)
-  void infersNoWatermarkAheadOfApplierThatReadsCurrentRows() {
-    Simulation.runSeed(755639, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "K22", withExceptions = AssertionError.class)
-  void infersNoWatermarkAheadOfWorkersThatReadCurrentRows() {
-    Simulation.runSeed(769146, null);
   }
 
   @Test
@@ -80,27 +62,9 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "K22", withExceptions = AssertionError.class)
-  void confirmsNoLateDeleteOfRecordThatWasCopiedByHand() {
-    Simulation.runSeed(813528, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "K28", withExceptions = AssertionError.class)
-  void confirmsNoLateDeleteFromBeforeSnapshot() {
-    Simulation.runSeed(836589, null);
-  }
-
-  @Test
   @ExpectedToFail(value = "K36", withExceptions = AssertionError.class)
   void reportsRemovalWhileTableIsHalfFull() {
     Simulation.runSeed(818188, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "K28", withExceptions = AssertionError.class)
-  void confirmsNoLateDeleteFromBeforeSecondSnapshot() {
-    Simulation.runSeed(918266, null);
   }
 
   @Test

@@ -190,7 +190,10 @@ final class DetectionClocks {
             && clocks[key].heldSinceMillis >= 0
             && cluster.source.getLog().listEntries(key).stream()
                 .noneMatch(entry -> entry.row().isAbsent());
-    return isLost || store.getOracle().getValidUntil(key) == Positions.NONE;
+    return isLost
+        || (store.getOracle().getValidUntil(key) == Positions.NONE
+            && (store.getRow(key).isAbsent()
+                || !decidability.mayBeDroppedVersion(key, store.getRow(key))));
   }
 
   private boolean lacksRemovedTombstone(int key, long watermark) {
