@@ -24,6 +24,12 @@
     </dependency>
     <dependency>
       <groupId>dev.catchup</groupId>
+      <artifactId>catchup-connector-support</artifactId>
+      <version>${catchup.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.catchup</groupId>
       <artifactId>catchup-connector-contract</artifactId>
       <version>${catchup.version}</version>
       <scope>test</scope>

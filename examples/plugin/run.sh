@@ -15,7 +15,7 @@ run_maven() {
 }
 
 scripts/build.sh cli
-run_maven --projects connectors/contract --also-make -DskipTests install
+run_maven --projects connectors/support,connectors/contract --also-make -DskipTests install
 run_maven --file examples/plugin/pom.xml verify
 CATCHUP_CLASSPATH=examples/plugin/target/json-files-plugin-1.jar \
   ./catchup check-config --config examples/plugin/catchup.yaml

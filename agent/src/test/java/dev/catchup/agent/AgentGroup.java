@@ -30,9 +30,10 @@ import dev.catchup.protocol.v1.NodeStatusRequest;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
 import dev.catchup.protocol.v1.ShardStatusProto;
 import dev.catchup.protocol.v1.SourceStatus;
-import dev.catchup.spi.Copy;
 import dev.catchup.spi.ShardStorage;
-import dev.catchup.spi.Source;
+import dev.catchup.spi.copy.Copy;
+import dev.catchup.spi.copy.WatermarkSource;
+import dev.catchup.spi.source.Source;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.net.URI;
@@ -48,7 +49,11 @@ import java.util.stream.Stream;
 
 /** Two source agents and a copy agent in this process, connected over loopback. */
 public class AgentGroup implements AutoCloseable {
-  record View(Projection projection, Copy copy) {}
+  record View(Projection projection, Copy copy, WatermarkSource watermarkSource) {
+    View(Projection projection, Copy copy) {
+      this(projection, copy, null);
+    }
+  }
 
   public static final String VIEW = "replica";
   public static final int SHARD_COUNT = 4;
@@ -83,12 +88,23 @@ public class AgentGroup implements AutoCloseable {
   private final Path directory;
   private final Source source;
   private final Copy copy;
+  private final WatermarkSource watermarkSource;
 
   private final Map<String, Address> addresses = new HashMap<>();
   private final Map<String, Agent> agents = new HashMap<>();
   private final ManagedChannel channel;
 
   public AgentGroup(Path directory, Source source, Copy copy, Projection projection) {
+    this(directory, source, copy, null, projection);
+  }
+
+  public AgentGroup(
+      Path directory,
+      Source source,
+      Copy copy,
+      WatermarkSource watermarkSource,
+      Projection projection) {
+    this.watermarkSource = watermarkSource;
     this.source = source;
     this.copy = copy;
     this.projection = projection;
@@ -225,7 +241,7 @@ public class AgentGroup implements AutoCloseable {
 
   ClusterConfig createConfig() {
     Map<String, View> views = new TreeMap<>(otherViews);
-    views.put(VIEW, new View(projection, copy));
+    views.put(VIEW, new View(projection, copy, watermarkSource));
     List<ViewConfig> viewConfigs = new ArrayList<>();
     List<CopyConfig> stores = new ArrayList<>();
     views.forEach(
@@ -249,7 +265,8 @@ public class AgentGroup implements AutoCloseable {
                   copySignature,
                   "memory",
                   null,
-                  ShardStorage.SEPARATE));
+                  ShardStorage.SEPARATE,
+                  view.watermarkSource()));
         });
     return new ClusterConfig(
         "test",

@@ -210,7 +210,8 @@ class ProjectionSamplerTest {
     return ProjectionSampler.sampleCopy(
         new ClusterConfig(
             "test", 1, AuditConfig.DEFAULT, List.of(), sourceConfig, List.of(view), List.of()),
-        new CopyConfig("view", shards, "memory", null, copy, "memory", "memory", null, storage),
+        new CopyConfig(
+            "view", shards, "memory", null, copy, "memory", "memory", null, storage, null),
         0,
         readTimeout);
   }

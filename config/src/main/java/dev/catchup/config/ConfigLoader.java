@@ -106,7 +106,7 @@ public final class ConfigLoader {
             .filter(storeParser::distinguishesJsonNull)
             .map(copy -> Objects.requireNonNull(views.get(copy.view())))
             .toList();
-    if (sourceParser.distinguishesJsonNull(sourceConfig)) {
+    if (sourceParser.distinguishesJsonNull()) {
       views.replaceAll((_, view) -> distinguishJsonNullIfStored(view, agents));
     } else {
       // A table stores an absent member as NULL.

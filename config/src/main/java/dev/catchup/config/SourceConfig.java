@@ -1,12 +1,17 @@
 package dev.catchup.config;
 
-import dev.catchup.spi.Source;
+import dev.catchup.config.store.ServerGroup;
+import dev.catchup.spi.source.SchemalessSource;
+import dev.catchup.spi.source.Source;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The store whose log every view follows.
  *
  * @param agentsPerShard at most the number of source agents
+ * @param singleSource null if the file lists {@code servers}
  * @param signature equal in two configurations if and only if the connector, its options and the
  *     shard count are; reveals no option value
  * @param contentSignature like {@code signature}, without the shard count and the options that only
@@ -17,7 +22,7 @@ public record SourceConfig(
     String connector,
     int shardCount,
     int agentsPerShard,
-    Source source,
+    @Nullable Source singleSource,
     String signature,
     String contentSignature,
     boolean hasCrossShardEntries,
@@ -35,10 +40,13 @@ public record SourceConfig(
     servers = List.copyOf(servers);
   }
 
-  /** See {@link Source#withColumns}. */
+  /** See {@link SchemalessSource#withColumns}. */
   SourceConfig withColumns() {
-    Source stating = source.withColumns();
-    return stating.equals(source)
+    Source stating =
+        singleSource instanceof SchemalessSource schemaless
+            ? schemaless.withColumns()
+            : singleSource;
+    return Objects.equals(stating, singleSource)
         ? this
         : new SourceConfig(
             connector,
@@ -70,7 +78,13 @@ public record SourceConfig(
   /** Returns the parts of the source that need a reader each. */
   public List<SourceServer> listParts() {
     return servers.isEmpty()
-        ? List.of(new SourceServer("", ShardSet.ofCount(shardCount), source, "", ""))
+        ? List.of(
+            new SourceServer(
+                "", ShardSet.ofCount(shardCount), Objects.requireNonNull(singleSource), "", ""))
         : servers;
+  }
+
+  public ServerGroup getServerGroup() {
+    return new ServerGroup(listParts());
   }
 }

@@ -12,7 +12,7 @@ import dev.catchup.config.MonitorConfig;
 import dev.catchup.config.ShardSet;
 import dev.catchup.config.SourceConfig;
 import dev.catchup.config.ViewConfig;
-import dev.catchup.spi.Copy;
+import dev.catchup.spi.copy.Copy;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

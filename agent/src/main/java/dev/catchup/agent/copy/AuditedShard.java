@@ -164,7 +164,7 @@ public final class AuditedShard {
     session.setUnreadReplica(hasUnreadReplica);
   }
 
-  synchronized void markStorageDamaged(Problem problem) {
+  synchronized void setStorageDamage(@Nullable Problem problem) {
     storageDamage = problem;
   }
 

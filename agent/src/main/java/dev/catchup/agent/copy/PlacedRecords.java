@@ -7,6 +7,13 @@ import static java.util.Objects.requireNonNull;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.index.KeyTable;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.ShardProblem;
+import dev.catchup.spi.ShardStorage;
+import dev.catchup.spi.copy.CopyEvent;
+import dev.catchup.spi.copy.RowAnnotation;
+import dev.catchup.spi.copy.RowChanges;
+import dev.catchup.spi.copy.Watermark;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -63,7 +70,7 @@ final class PlacedRecords extends IndexingSink {
 
   PlacedRecords(
       Map<Integer, AuditedShard> shards, boolean hasTtl, OverwrittenVersions overwritten) {
-    super(shards.values());
+    super(shards.values(), null);
     this.shards = shards;
     this.hasTtl = hasTtl;
     this.overwritten = overwritten;
@@ -71,8 +78,42 @@ final class PlacedRecords extends IndexingSink {
   }
 
   @Override
-  public void resetShard(int shard) {
-    super.resetShard(shard);
+  public void acceptRows(ShardId id, RowChanges changes) {
+    int shard = id.number();
+    for (int index = 0; index < changes.size(); index++) {
+      for (RowAnnotation annotation : changes.getAnnotations(index)) {
+        if (annotation instanceof RowAnnotation.FormHashes hashes) {
+          nextRowHashes = hashes.hashesByForm();
+        }
+      }
+      KeyId key = changes.getKey(index);
+      long position = changes.getPosition(index);
+      switch (changes.getOperation(index)) {
+        case PUT_RECORD -> putRecord(shard, key, position, changes.getRowHash(index));
+        case DELETE_RECORD -> deleteRecord(shard, key);
+        case PUT_ROW, PUT_KEYED_ROW ->
+            putRow(shard, changes.getRowId(index), key, position, changes.getRowHash(index));
+        case DELETE_ROW, DELETE_KEYED_ROW -> deleteRow(shard, changes.getRowId(index));
+        case ADD_ROW, REMOVE_ROW ->
+            throw new IllegalArgumentException(
+                "a store with unlabeled shards must put and delete its rows");
+      }
+    }
+  }
+
+  @Override
+  public void acceptEvent(ShardId id, CopyEvent event) {
+    super.acceptEvent(id, event);
+    switch (event) {
+      case CopyEvent.Reset _ -> resetShard(id.number());
+      case CopyEvent.HashForms hashForms ->
+          setShardForms(ShardId.indexByNumber(hashForms.formsByShard()));
+      case Watermark watermark -> watermarksByShard.put(id.number(), watermark.position());
+      case CopyEvent.RowsUnreadable _ -> {}
+    }
+  }
+
+  private void resetShard(int shard) {
     watermarksByShard.remove(shard);
     overwritten.forEachVersion(shard, (key, fingerprint) -> showRecord(shard, key, fingerprint));
     if (shard == readerShard) {
@@ -85,34 +126,22 @@ final class PlacedRecords extends IndexingSink {
     }
   }
 
-  @Override
-  public void setShardForms(Map<Integer, Integer> newFormsByShard) {
+  void setShardForms(Map<Integer, Integer> newFormsByShard) {
     formsByShard = Map.copyOf(newFormsByShard);
     forms.forEach(FormOffsets::releaseMemory);
     forms = formsByShard.values().stream().distinct().map(_ -> new FormOffsets()).toList();
   }
 
-  @Override
-  public void setNextRowHashes(long[] hashesByForm) {
-    nextRowHashes = hashesByForm;
-  }
-
-  @Override
-  public void setWatermark(int shard, long position) {
-    super.setWatermark(shard, position);
-    watermarksByShard.put(shard, position);
-  }
-
   /** A row that cannot be judged may belong to any shard. */
   @Override
-  public void markMisconfigured(int shard, String detail) {
-    for (int number : shard == readerShard ? shards.keySet() : Set.of(shard)) {
-      super.markMisconfigured(number, detail);
+  void applyProblem(int shard, ShardProblem problem) {
+    boolean isShared = shard == readerShard && problem.kind() == ShardProblem.Kind.MISCONFIGURED;
+    for (int number : isShared ? shards.keySet() : Set.of(shard)) {
+      super.applyProblem(number, problem);
     }
   }
 
-  @Override
-  public void putRecord(int shard, KeyId key, long position, long rowHash) {
+  void putRecord(int shard, KeyId key, long position, long rowHash) {
     long term = Fingerprints.computeRowTerm(rowHash, hasTtl);
     for (int form = 0; form < forms.size(); form++) {
       forms.get(form).putRecord(key, computeNextTerm(form) - term);
@@ -120,8 +149,7 @@ final class PlacedRecords extends IndexingSink {
     writeRecord(key, term);
   }
 
-  @Override
-  public void deleteRecord(int shard, KeyId key) {
+  void deleteRecord(int shard, KeyId key) {
     if (records.findSlot(key.high(), key.low()) != NO_SLOT) {
       retainUnplacedVersion(key);
       forms.forEach(form -> form.putRecord(key, 0));
@@ -129,8 +157,7 @@ final class PlacedRecords extends IndexingSink {
     }
   }
 
-  @Override
-  public void putRow(int shard, KeyId rowId, KeyId key, long position, long rowHash) {
+  void putRow(int shard, KeyId rowId, KeyId key, long position, long rowHash) {
     deleteRow(shard, rowId);
     long term = Fingerprints.computeRowTerm(rowHash, hasTtl);
     long slot = rows.findOrInsertSlot(rowId.high(), rowId.low());
@@ -143,8 +170,7 @@ final class PlacedRecords extends IndexingSink {
     writeRecord(key, getFingerprint(key) + term);
   }
 
-  @Override
-  public void deleteRow(int shard, KeyId rowId) {
+  void deleteRow(int shard, KeyId rowId) {
     long slot = rows.findSlot(rowId.high(), rowId.low());
     if (slot != NO_SLOT) {
       KeyId key = new KeyId(rows.getColumn(slot, ROW_KEY_HIGH), rows.getColumn(slot, ROW_KEY_LOW));

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
+import dev.catchup.agent.copy.feed.CopyFeed;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.placement.KeyHolder;
@@ -14,8 +15,8 @@ import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.KeyLookupRequest;
-import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.ShardStorage;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -89,9 +90,9 @@ final class RecordPlacer {
     return overwritten;
   }
 
-  void readChanges(CopyReader reader) throws IOException {
+  void readChanges(CopyFeed feed) throws IOException {
     records.dropSettledKeys();
-    reader.readChanges(records);
+    records.pollFeed(feed);
     doubtfulKeys = new LinkedHashSet<>(doubtfulKeys); // Releases the table of a flood.
     deleteFeed.readDeletes(doubtfulKeys, unclaimedEntries.listLimitedShards());
     unclaimedEntries.collectClaimedKeys(doubtfulKeys);

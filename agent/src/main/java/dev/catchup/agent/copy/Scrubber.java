@@ -2,9 +2,8 @@ package dev.catchup.agent.copy;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.agent.support.PeriodicThread;
-import dev.catchup.spi.CopyReader;
-import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.ScrubCoverage;
+import dev.catchup.spi.copy.Scrub;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -17,7 +16,7 @@ final class Scrubber implements AutoCloseable {
   private static final int STEP_BYTE_COUNT = 8 << 20;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  private final CopyReader reader;
+  private final Scrub scrub;
   private final ScrubSchedule schedule;
   private final RateLimiter byteLimiter;
   private final Runnable firstPassListener;
@@ -31,12 +30,9 @@ final class Scrubber implements AutoCloseable {
 
   /** Creates a scrubber; {@code byteLimiter} is shared by all stores of the agent. */
   Scrubber(
-      CopyReader reader,
-      ScrubSchedule schedule,
-      RateLimiter byteLimiter,
-      Runnable firstPassListener) {
+      Scrub scrub, ScrubSchedule schedule, RateLimiter byteLimiter, Runnable firstPassListener) {
     this.firstPassListener = firstPassListener;
-    this.reader = reader;
+    this.scrub = scrub;
     this.schedule = schedule;
     this.byteLimiter = byteLimiter;
   }
@@ -72,9 +68,9 @@ final class Scrubber implements AutoCloseable {
     long stepStartNanos = System.nanoTime();
     long startNanos = passStartNanos.orElse(stepStartNanos);
     passStartNanos = OptionalLong.of(startNanos);
-    ScrubStep step;
+    Scrub.Step step;
     try {
-      step = reader.scrubStorage(STEP_BYTE_COUNT);
+      step = scrub.scrubStorage(STEP_BYTE_COUNT);
     } catch (IOException e) {
       if (!thread.isClosed()) {
         LOGGER.warn("A step of the scrub failed: {}", e.toString());

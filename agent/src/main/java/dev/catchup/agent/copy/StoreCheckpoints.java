@@ -1,10 +1,8 @@
 package dev.catchup.agent.copy;
 
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
-import dev.catchup.config.CopyConfig;
+import dev.catchup.agent.copy.feed.CopyFeed;
 import dev.catchup.core.report.Problem;
-import dev.catchup.spi.CopyReader;
-import dev.catchup.spi.RowHasher;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -52,25 +50,26 @@ final class StoreCheckpoints {
   }
 
   /** Only the first reader resumes, so that a failing store does not cause a load per attempt. */
-  CopyReader openReader(CopyConfig config, RowHasher hasher) throws IOException {
-    CopyReader reader = null;
+  void openFeed(CopyFeed feed) throws IOException {
     if (!hasLoaded) {
       hasLoaded = true;
       gaps.restoreTables();
       if (placer == null) {
-        reader = indexes.resumeReader(config, hasher);
+        indexes.resumeFeed(feed);
       } else {
         placer.getOverwrittenVersions().restoreVersions(shardNumbers);
       }
     }
-    return reader != null ? reader : config.copy().openReader(config.shards(), hasher);
+    if (!feed.isOpen()) {
+      feed.openReader();
+    }
   }
 
-  void readChanges(CopyReader reader) throws IOException {
+  void readChanges(CopyFeed feed) throws IOException {
     if (placer == null) {
-      indexes.readChanges(reader);
+      indexes.readChanges(feed);
     } else {
-      placer.readChanges(reader);
+      placer.readChanges(feed);
     }
   }
 
@@ -80,18 +79,18 @@ final class StoreCheckpoints {
     return problem == null ? null : new Failure(problem, directory.getFailureNanos());
   }
 
-  void continueWriting(CopyReader reader) {
+  void continueWriting(CopyFeed feed) {
     gaps.writeIfDue(directory.getShortInterval());
     if (placer == null) {
-      indexes.continueWriting(reader, directory.computeInterval(), SLICE_TIMEOUT);
+      indexes.continueWriting(feed, directory.computeInterval(), SLICE_TIMEOUT);
     } else {
       placer.getOverwrittenVersions().writeIfDue(directory.getShortInterval());
     }
   }
 
-  void writeFinal(CopyReader reader) {
+  void writeFinal(CopyFeed feed) {
     if (placer == null) {
-      indexes.writeShards(reader, FINAL_TIMEOUT);
+      indexes.writeShards(feed, FINAL_TIMEOUT);
     }
   }
 

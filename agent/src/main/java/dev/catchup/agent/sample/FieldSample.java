@@ -4,8 +4,9 @@ import dev.catchup.agent.sample.SourceSample.Version;
 import dev.catchup.core.explain.FieldComparison;
 import dev.catchup.projection.DocumentProjector;
 import dev.catchup.projection.Projection;
-import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.RowFields;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.copy.RecordLookup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,15 +23,15 @@ final class FieldSample {
   private static final int MAX_SHOWN_NAME_COUNT = 50;
 
   private final DocumentProjector projector;
-  private final CopyReader reader;
+  private final RecordLookup lookup;
   private final int shard;
   private final SortedSet<String> uncomparedNames = new TreeSet<>();
   private long readNanos;
   private @Nullable String stopCause;
 
-  FieldSample(Projection projection, long hashSeed, CopyReader reader, int shard) {
+  FieldSample(Projection projection, long hashSeed, RecordLookup lookup, int shard) {
     projector = new DocumentProjector(List.of(projection), hashSeed);
-    this.reader = reader;
+    this.lookup = lookup;
     this.shard = shard;
   }
 
@@ -50,7 +51,7 @@ final class FieldSample {
     try {
       FieldComparison comparison =
           FieldComparison.compareRows(
-              projectFields(version), reader.readRecord(shard, version.key()));
+              projectFields(version), lookup.readRecord(ShardId.of(shard), version.key()));
       uncomparedNames.addAll(comparison.uncomparedNames());
       List<String> texts = new ArrayList<>();
       comparison.differencesByName().forEach((name, kind) -> texts.add(describeField(name, kind)));

@@ -2,6 +2,7 @@ package dev.catchup.agent.source;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.catchup.config.store.ServerGroup;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.KeyNames;
@@ -14,7 +15,8 @@ import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.AlternativeDocument;
-import dev.catchup.spi.Source;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.AlternativeLookup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -27,9 +29,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells damage from records that one view stores in another form; see {@link
- * Source#readAlternativeDocuments}. It sees a round's result before the copy agent does, so such a
- * record never becomes a gap. Thread-safe.
+ * Tells damage from records that one view stores in another form; see {@link AlternativeLookup}. It
+ * sees a round's result before the copy agent does, so such a record never becomes a gap.
+ * Thread-safe.
  */
 final class AlternativeCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(AlternativeCheck.class);
@@ -48,15 +50,15 @@ final class AlternativeCheck {
 
   private final Cache<Subject, Outcome> outcomes =
       CacheBuilder.newBuilder().maximumSize(MAX_OUTCOME_COUNT).build();
-  private final Source source;
+  private final ServerGroup servers;
   private final Projection projection;
   private final int projectionIndex;
   private final long hashSeed;
   private long nextCheckNanos = System.nanoTime();
   private @Nullable Problem problem;
 
-  AlternativeCheck(Source source, Projection projection, int projectionIndex, long hashSeed) {
-    this.source = source;
+  AlternativeCheck(ServerGroup servers, Projection projection, int projectionIndex, long hashSeed) {
+    this.servers = servers;
     this.projection = projection;
     this.projectionIndex = projectionIndex;
     this.hashSeed = hashSeed;
@@ -132,6 +134,9 @@ final class AlternativeCheck {
 
   private @Nullable Problem compareRecord(int shardNumber, FollowedShard shard, KeyState state)
       throws IOException {
+    if (!(servers.getSource(shardNumber) instanceof AlternativeLookup lookup)) {
+      return null;
+    }
     byte[] key;
     long latestPosition;
     synchronized (shard) {
@@ -144,8 +149,8 @@ final class AlternativeCheck {
     }
     for (long position : LongStream.of(state.position(), latestPosition).distinct().toArray()) {
       for (AlternativeDocument alternative :
-          source.readAlternativeDocuments(
-              shardNumber, position, projection.distinguishesJsonNull())) {
+          lookup.readAlternativeDocuments(
+              ShardId.of(shardNumber), position, projection.distinguishesJsonNull())) {
         long[] fingerprints =
             new EntryProjector(List.of(projection), hashSeed)
                 .projectEntry(shardNumber, position, key, alternative.document(), 0)

@@ -5,7 +5,8 @@ import dev.catchup.core.placement.CommitTime;
 import dev.catchup.core.placement.KeyHolder;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.spi.KeyId;
-import dev.catchup.spi.Source;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.CrossShardLog;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
@@ -19,13 +20,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Dates the versions of a few keys of shard {@code number} by the source's store. */
-record ExactTimes(Source source, int number, FollowedShard shard) {
+record ExactTimes(CrossShardLog source, int number, FollowedShard shard) {
   void addTimes(Map<StoredRecord, KeyHolder> holders, Set<StoredRecord> pinnedDeletes)
       throws IOException {
     Map<Long, Long> timesByPosition =
-        source.readCommitTimes(number, listPositions(holders.values(), _ -> true));
+        source.readCommitTimes(ShardId.of(number), listPositions(holders.values(), _ -> true));
     Map<Long, byte[]> keysByPosition =
-        source.readRecordKeys(number, listPositions(holders.values(), KeyHolder::isOrderedDelete));
+        source.readRecordKeys(
+            ShardId.of(number), listPositions(holders.values(), KeyHolder::isOrderedDelete));
     // Once the log has lost such a delete, it has the other shard's version live again.
     holders
         .entrySet()

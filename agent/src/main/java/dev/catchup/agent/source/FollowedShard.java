@@ -24,7 +24,7 @@ import dev.catchup.core.source.SourceShardWriter;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.OpenTransaction;
 import dev.catchup.spi.Positions;
-import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.source.ResumePoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;

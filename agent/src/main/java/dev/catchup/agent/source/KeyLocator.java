@@ -20,7 +20,8 @@ import dev.catchup.protocol.v1.ShardExtentProto;
 import dev.catchup.protocol.v1.ShardLookupProto;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.Secrets;
-import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.source.CrossShardLog;
+import dev.catchup.spi.source.ResumePoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -124,9 +125,11 @@ final class KeyLocator {
         .filter(record -> record.fingerprint() != Fingerprints.ABSENT)
         .forEach(holders::remove);
     removeClaimedTruncation(view, shard, lookup, holders);
-    if (request.getNeedsExactTimes() && !holders.isEmpty()) {
+    if (request.getNeedsExactTimes()
+        && !holders.isEmpty()
+        && view.source().getSource(number) instanceof CrossShardLog log) {
       try {
-        new ExactTimes(view.source(), number, shard).addTimes(holders, pinnedDeletes);
+        new ExactTimes(log, number, shard).addTimes(holders, pinnedDeletes);
       } catch (IOException e) {
         return Optional.of(
             new Problem(

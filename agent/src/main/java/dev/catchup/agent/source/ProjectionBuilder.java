@@ -6,7 +6,7 @@ import dev.catchup.core.report.Reason;
 import dev.catchup.core.source.ProjectionBackfill;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.projection.Projection;
-import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.source.ResumePoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -8,7 +8,7 @@ import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceShardCodec;
 import dev.catchup.core.source.SourceShardCodec.ClockReading;
 import dev.catchup.core.source.SourceShardWriter;
-import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.source.ResumePoint;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;

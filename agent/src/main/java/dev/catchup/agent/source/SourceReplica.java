@@ -29,10 +29,13 @@ import dev.catchup.protocol.Transport;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.ShardStorage;
-import dev.catchup.spi.Source;
-import dev.catchup.spi.Source.ResumePoint;
-import dev.catchup.spi.SourceReader;
-import dev.catchup.spi.TransferResult;
+import dev.catchup.spi.source.BudgetedSource;
+import dev.catchup.spi.source.CredentialReload;
+import dev.catchup.spi.source.LogRetention;
+import dev.catchup.spi.source.ResumePoint;
+import dev.catchup.spi.source.Source;
+import dev.catchup.spi.source.Suspendable;
+import dev.catchup.spi.source.TransferResult;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -73,7 +76,7 @@ final class SourceReplica implements AutoCloseable {
     }
 
     @Override
-    public void updateReader(SourceReader reader, Set<Integer> readerShards) {
+    public void updateReader(Suspendable reader, Set<Integer> readerShards) {
       standby.updateReader(reader, readerShards);
     }
 
@@ -141,7 +144,12 @@ final class SourceReplica implements AutoCloseable {
     sourcesByName =
         source.listParts().stream()
             .collect(
-                toMap(SourceServer::name, server -> server.source().divideReadBudget(agentCount)));
+                toMap(
+                    SourceServer::name,
+                    server ->
+                        server.source() instanceof BudgetedSource budgeted
+                            ? budgeted.divideReadBudget(agentCount)
+                            : server.source()));
     for (SourceServer server : source.listParts()) {
       server.shards().forEach(shard -> serverNamesByShard.put(shard, server.name()));
     }
@@ -153,7 +161,9 @@ final class SourceReplica implements AutoCloseable {
             (server, serverShards) ->
                 new SourceFollower(
                     server.qualifyReaderName(readerName),
-                    requireNonNull(sourcesByName.get(server.name()))::openDurableReader,
+                    getSource(server) instanceof LogRetention retention
+                        ? retention::openDurableReader
+                        : getSource(server)::openReader,
                     serverShards,
                     this::getLayout,
                     new Recovery(),
@@ -188,7 +198,7 @@ final class SourceReplica implements AutoCloseable {
     trimmer.setCopiedViews(listCopiedViews(cluster));
     trimmer.setKeepsCrossShardDeletes(
         shards.size() > 1
-            && cluster.source().source().overwritesKeysAcrossShards()
+            && cluster.source().getServerGroup().overwritesKeysAcrossShards()
             && cluster.agents().stream()
                 .flatMap(other -> other.copies().stream())
                 .anyMatch(copy -> copy.shardStorage() == ShardStorage.UNLABELED));
@@ -235,7 +245,8 @@ final class SourceReplica implements AutoCloseable {
       for (SourceServer server : source.listParts()) {
         Source present = sourcesByName.get(server.name());
         if (server.shards().stream().anyMatch(shards::containsKey)
-            && (present == null || !present.adoptCredentials(server.source()))) {
+            && !(present instanceof CredentialReload reload
+                && reload.adoptCredentials(server.source()))) {
           return false;
         }
       }
@@ -320,6 +331,10 @@ final class SourceReplica implements AutoCloseable {
     return cluster.views().stream().map(ViewConfig::projection).distinct().toList();
   }
 
+  private Source getSource(SourceServer server) {
+    return requireNonNull(sourcesByName.get(server.name()));
+  }
+
   private LocalShard shareShard(int number, FollowedShard shard) {
     return new SharedShard(
         shard,
@@ -341,9 +356,10 @@ final class SourceReplica implements AutoCloseable {
         (server, serverDonors) ->
             new SourceFollower(
                 server.qualifyReaderName(readerName) + ".build",
-                (name, numbers, _) ->
-                    requireNonNull(sourcesByName.get(server.name()))
-                        .openBackfillReader(name, numbers),
+                (name, ids, _) ->
+                    getSource(server) instanceof LogRetention retention
+                        ? retention.openBackfillReader(name, ids)
+                        : getSource(server).openReader(name, ids, Map.of()),
                 serverDonors,
                 () -> donorLayout,
                 ShardRecovery.NONE,

@@ -14,11 +14,11 @@ import dev.catchup.config.ShardSet;
 import dev.catchup.config.SourceConfig;
 import dev.catchup.config.SourceServer;
 import dev.catchup.config.ViewConfig;
+import dev.catchup.config.store.ServerGroup;
 import dev.catchup.core.audit.ViewPolicy;
 import dev.catchup.projection.SourcePaths;
 import dev.catchup.projection.Ttl;
 import dev.catchup.protocol.Transport;
-import dev.catchup.spi.Source;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,7 @@ public final class SourceRole {
       SourcePaths sourcePaths,
       CopyAssumptions assumptions,
       AlternativeCheck alternatives,
-      Source source) {}
+      ServerGroup source) {}
 
   private final Transport transport;
   private final ThrottleEndpoint throttles;
@@ -105,11 +105,11 @@ public final class SourceRole {
               new SourcePaths(view.projection()),
               replica.createAssumptions(listCopies(cluster, view), policy.projection()),
               new AlternativeCheck(
-                  cluster.source().source(),
+                  cluster.source().getServerGroup(),
                   view.projection(),
                   policy.projection(),
                   cluster.hashSeed()),
-              cluster.source().source()));
+              cluster.source().getServerGroup()));
     }
     viewsByName = views;
   }

@@ -25,10 +25,12 @@ import dev.catchup.protocol.v1.KeyLookupRequest;
 import dev.catchup.protocol.v1.KeyLookupResponse;
 import dev.catchup.protocol.v1.ShardExtentProto;
 import dev.catchup.protocol.v1.ShardLookupProto;
-import dev.catchup.spi.CopyReader;
-import dev.catchup.spi.CopySink;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.copy.CopyBatch;
+import dev.catchup.spi.copy.CopyReader;
+import dev.catchup.spi.copy.Visibility;
+import dev.catchup.spi.copy.Watermark;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
@@ -39,7 +41,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /**
  * Audits one key that moves among the shards of a shared copy, in virtual time. Each shard has
@@ -122,7 +123,7 @@ final class MovedKeyAudit extends SourceAgentClient implements CopyReader, Envir
 
   void readCopy() throws IOException {
     advanceTime(1);
-    placer.readChanges(this);
+    placer.readChanges(TestShards.openFeed(this, SHARD_COUNT));
   }
 
   void runRounds() {
@@ -212,29 +213,22 @@ final class MovedKeyAudit extends SourceAgentClient implements CopyReader, Envir
   }
 
   @Override
-  public void readChanges(CopySink sink) {
+  public Visibility poll(CopyBatch batch, Duration maxWait) {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       if (deliveredValue < 0) {
-        sink.resetShard(shard);
-        sink.putRecord(0, new KeyId(1, shard), Positions.NONE, computeRowHash(1));
+        batch.getShard(shard).reset();
+        batch.getShard(0).putRecord(new KeyId(1, shard), Positions.NONE, computeRowHash(1));
       }
-      sink.setWatermark(shard, watermarks[shard]);
+      batch.getShard(shard).setWatermark(Watermark.of(watermarks[shard]));
     }
     if (storedValue != deliveredValue && storedValue == DELETED) {
-      sink.deleteRecord(0, KEY);
+      batch.getShard(0).deleteRecord(KEY);
     } else if (storedValue != deliveredValue) {
-      sink.putRecord(0, KEY, Positions.NONE, computeRowHash(storedValue));
+      batch.getShard(0).putRecord(KEY, Positions.NONE, computeRowHash(storedValue));
     }
     deliveredValue = storedValue;
+    return Visibility.IMMEDIATE;
   }
-
-  @Override
-  public ScrubStep scrubStorage(long maxByteCount) {
-    return new ScrubStep(0, 0, true);
-  }
-
-  @Override
-  public void listKeys(int shard, Consumer<byte[]> consumer) {}
 
   @Override
   public void close() {

@@ -10,15 +10,18 @@ import dev.catchup.core.source.SourceShard;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
-import dev.catchup.spi.Source;
-import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.CrossShardLog;
+import dev.catchup.spi.source.ResumePoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,21 +93,21 @@ class CrossShardDeletesTest {
 
   @Test
   void datesNoTruncationByTheRecordThatTakesItsPosition() throws IOException {
-    Source source =
-        new Source() {
+    CrossShardLog source =
+        new CrossShardLog() {
           @Override
-          public SourceReader openReader(
-              String name, Set<Integer> shards, Map<Integer, ResumePoint> points) {
+          public Optional<ShardId> findTruncationOrigin(
+              ShardId shard, Function<ShardId, Optional<ResumePoint>> heads) {
             throw new UnsupportedOperationException();
           }
 
           @Override
-          public Map<Long, Long> readCommitTimes(int shard, SortedSet<Long> positions) {
+          public Map<Long, Long> readCommitTimes(ShardId shard, SortedSet<Long> positions) {
             return Map.of(0L, System.currentTimeMillis());
           }
 
           @Override
-          public Map<Long, byte[]> readRecordKeys(int shard, SortedSet<Long> positions) {
+          public Map<Long, byte[]> readRecordKeys(ShardId shard, SortedSet<Long> positions) {
             return Map.of(0L, new byte[] {7});
           }
         };

@@ -13,7 +13,7 @@ import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceShardCodec;
 import dev.catchup.core.source.SourceShardCodec.ClockReading;
 import dev.catchup.spi.KeyId;
-import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.source.ResumePoint;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

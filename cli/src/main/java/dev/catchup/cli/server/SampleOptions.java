@@ -86,13 +86,13 @@ final class SampleOptions {
   }
 
   private static int printSourceNotes(ClusterConfig config, PrintWriter writer) throws IOException {
-    printNotes(writer, "Note on the source: ", config.source().source().checkStore());
+    printNotes(writer, "Note on the source: ", config.source().getServerGroup().checkStores());
     return ExitCodes.SUCCESS;
   }
 
   private int sampleCopy(ClusterConfig config, CopyConfig copy, int shard, PrintWriter writer)
       throws IOException {
-    printNotes(writer, "  ", copy.copy().checkStore());
+    printNotes(writer, "  ", copy.checkStores());
     // The other half of the timeout is for the scan of the copy.
     return printResult(
         ProjectionSampler.sampleCopy(config, copy, shard, timeout.dividedBy(2)), writer);

@@ -17,7 +17,7 @@ import dev.catchup.core.source.ProjectionBackfill;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceShardCodec;
 import dev.catchup.spi.Positions;
-import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.source.ResumePoint;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

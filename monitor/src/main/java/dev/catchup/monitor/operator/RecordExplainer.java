@@ -108,7 +108,7 @@ public final class RecordExplainer {
     Result result = explainSearch(target, search, readsFields);
     boolean isKnown = result.isKnownToAnyStore();
     if (!isTypedKey
-        || (isKnown && !context.config().get().source().source().hasKeyTypePerShard())) {
+        || (isKnown && !context.config().get().source().getServerGroup().hasKeyTypePerShard())) {
       return result;
     }
     Set<Integer> knownShards =

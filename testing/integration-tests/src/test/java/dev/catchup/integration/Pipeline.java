@@ -12,9 +12,9 @@ import dev.catchup.connector.kafka.KafkaSourceConnector;
 import dev.catchup.connector.kafka.TestCluster;
 import dev.catchup.projection.FieldDeclaration;
 import dev.catchup.projection.Projection;
-import dev.catchup.spi.Copy;
 import dev.catchup.spi.FieldType;
-import dev.catchup.spi.Source;
+import dev.catchup.spi.copy.Copy;
+import dev.catchup.spi.source.Source;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -68,12 +68,16 @@ final class Pipeline implements AutoCloseable {
     }
     producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
     Source source =
-        new KafkaSourceConnector()
-            .configure(
-                new MapOptions(
-                    Map.of("bootstrap_servers", kafka.getBootstrapServers(), "topic", topic)));
+        new dev.catchup.spi.legacy.LegacySources.SourceAdapter(
+            new KafkaSourceConnector()
+                .configure(
+                    new MapOptions(
+                        Map.of("bootstrap_servers", kafka.getBootstrapServers(), "topic", topic))));
     store = kind.createFixture(directory);
-    Copy copy = decorator.apply(store.configureCopy(projection.getFields()));
+    Copy copy =
+        decorator.apply(
+            dev.catchup.spi.legacy.LegacyCopies.adaptCopy(
+                store.configureCopy(projection.getFields())));
     agents = new AgentGroup(directory, source, copy, projection);
   }
 
@@ -182,8 +186,9 @@ copies:
         ConfigLoader.load(Files.writeString(directory.resolve("catchup.yaml"), text));
     return new AgentGroup(
         directory,
-        config.source().source(),
+        config.source().singleSource(),
         config.agents().getFirst().copies().getFirst().copy(),
+        config.agents().getFirst().copies().getFirst().watermarkSource(),
         config.views().getFirst().projection());
   }
 

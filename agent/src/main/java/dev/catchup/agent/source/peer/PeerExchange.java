@@ -11,7 +11,7 @@ import dev.catchup.core.report.Problem;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.FeedRequest;
 import dev.catchup.protocol.v1.FeedResponse;
-import dev.catchup.spi.TransferResult;
+import dev.catchup.spi.source.TransferResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -84,7 +84,10 @@ public final class PeerExchange implements AutoCloseable {
     thread.start();
   }
 
-  /** See {@link dev.catchup.spi.SourceSink#requestTransfer}. Called on the reader's thread. */
+  /**
+   * See {@link dev.catchup.spi.source.SourceBatch.Shard#requestTransfer}. Called on the reader's
+   * thread.
+   */
   public TransferResult requestTransfer(int shard, String historyId, long minPosition) {
     boolean isNew = !transfers.isRequested(shard);
     if (isNew && otherAgents.isEmpty()) {

@@ -1,6 +1,6 @@
-package dev.catchup.config.store;
+package dev.catchup.agent.copy.feed;
 
-import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.copy.ResumableCopy;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
@@ -19,7 +19,8 @@ final class WatermarkCheckpoint {
 
   /** Writes nothing if {@code storeReader} does, because that tells that it cannot resume. */
   static void writeCheckpoint(
-      CopyReader storeReader, PendingWatermarks.State state, DataOutput output) throws IOException {
+      ResumableCopy.Reader storeReader, PendingWatermarks.State state, DataOutput output)
+      throws IOException {
     DataOutputStream countingOutput =
         new DataOutputStream(
             new OutputStream() {

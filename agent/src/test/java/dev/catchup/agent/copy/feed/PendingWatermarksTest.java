@@ -1,4 +1,4 @@
-package dev.catchup.config.store;
+package dev.catchup.agent.copy.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

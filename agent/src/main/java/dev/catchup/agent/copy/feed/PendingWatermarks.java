@@ -1,4 +1,4 @@
-package dev.catchup.config.store;
+package dev.catchup.agent.copy.feed;
 
 import dev.catchup.spi.Positions;
 import java.util.ArrayDeque;

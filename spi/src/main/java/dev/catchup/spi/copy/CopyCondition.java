@@ -1,0 +1,40 @@
+package dev.catchup.spi.copy;
+
+/**
+ * A fact about a shard that holds for one poll. The reader repeats it for as long as it is true.
+ */
+public sealed interface CopyCondition {
+  /**
+   * The store's own readers fail on a part of the shard, which may hold no live row. Its rows are
+   * still audited, but it is UNKNOWN unless it has a finding.
+   *
+   * @param detail the damaged part and the remedy
+   */
+  record StorageDamaged(String detail) implements CopyCondition {}
+
+  /**
+   * A replica that this reader has not read is down, and may return with its rows. A finding may
+   * concern that replica alone, so a row that merely reads correct is no repair.
+   */
+  record UnreadReplica() implements CopyCondition {}
+
+  /**
+   * The shard is empty because the options select none of the store's rows. That is a wrong
+   * configuration unless the view has matched before.
+   *
+   * @param detail the cause and the remedy
+   */
+  record RowsUnselected(String detail) implements CopyCondition {}
+
+  /**
+   * The store has no watermark under the configured {@code key}. That is a wrong configuration if
+   * the shard holds rows and claims nothing.
+   */
+  record WatermarkAbsent(String key) implements CopyCondition {}
+
+  /**
+   * The shard is a log, from which retention has removed the entries below {@code position}. A key
+   * whose latest entry is among them must have no row.
+   */
+  record FirstPosition(long position) implements CopyCondition {}
+}
