@@ -190,6 +190,21 @@ class FindingCommandsTest extends ClusterTestBase {
   }
 
   @Test
+  void issuesNoFindingIdTwiceIfOnlyTheAgentsKeepTheirDisks() throws IOException {
+    cluster.skipWrite(0, "skipped");
+    cluster.startNodes();
+    cluster.waitForOutput("f-1", "findings", "list");
+    cluster.stopNodes("monitor-0");
+    cluster.stopNodes("replica", "listing", "source-0", "source-1");
+    Files.move(directory.resolve("monitor-0"), directory.resolve("lost"));
+
+    cluster.startNodes();
+
+    assertThat(cluster.waitForOutput("MISSING:", "status").output()).doesNotContain("f-1");
+    assertThat(cluster.runCommand("findings", "list").output()).contains("f-2");
+  }
+
+  @Test
   void rejectsMalformedRequests() throws Exception {
     cluster.startNodes();
     cluster.waitUntilCaughtUp();

@@ -72,9 +72,15 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
 
   volatile long witnessLatencyMillis;
 
+  /** While false, the agent fails every call for reports, but remains a witness. */
+  volatile boolean isReportServiceReachable = true;
+
   final AtomicLong highestRefusedFindingId = new AtomicLong();
 
-  /** What the witness remembers after the next {@link #start}. */
+  /** What the witness has on its disk. */
+  volatile WitnessRecord storedRecord = WitnessRecord.NONE;
+
+  /** What a leader has told the witness at its next {@link #start}. */
   volatile LogPosition initialPosition = LogPosition.EMPTY;
 
   /** Lists no keys while the reports still have their gaps, as a leader sees outdated reports. */
@@ -162,6 +168,10 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   @Override
   public synchronized void collectReports(
       CollectRequest request, StreamObserver<CollectResponse> observer) {
+    if (!isReportServiceReachable) {
+      observer.onError(Status.UNAVAILABLE.asException());
+      return;
+    }
     if (request.getBackupsCount() > 0) {
       lastBackups = request.getBackupsList();
     }
@@ -206,7 +216,11 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
   }
 
   private final class PartitionedWitness extends WitnessServiceGrpc.WitnessServiceImplBase {
-    private final WitnessEndpoint witness = new WitnessEndpoint();
+    private final WitnessEndpoint witness =
+        new WitnessEndpoint(
+            storedRecord,
+            record ->
+                storedRecord = record.equals(WitnessRecord.NONE) ? record : record.markFromDisk());
     private final WitnessRecord initialRecord = new WitnessRecord(initialPosition, 0);
 
     @Override

@@ -114,7 +114,7 @@ class OperatorRequestTest extends ClusterFixture {
   void statesNoCountOfFindingsDuringARebuild() throws Exception {
     startClusterWithNote(1);
     cluster.stopMonitors(0);
-    cluster.getAgent().close();
+    cluster.getAgent().setReporting(false);
     wipeDisk(0);
     cluster.startMonitors(0);
     waitForQuorum(0);

@@ -62,22 +62,27 @@ final class TestCluster implements AutoCloseable {
     clusterName = newClusterName;
   }
 
-  /** Configures a second view, whose copy agent never runs. Call before any start. */
+  /** Configures a second view, whose copy agent never runs. */
   void addAbsentAgent() throws IOException {
     absentAgentAddress = new Address("127.0.0.1", findFreePort());
+    monitors.values().forEach(monitor -> monitor.applyConfig(createConfig()));
   }
 
   /** Lists these monitors in the configuration, and applies it to the running ones. */
   void setMonitors(int... indexes) throws IOException {
-    for (int index = nodes.size(); index <= Arrays.stream(indexes).max().orElseThrow(); index++) {
+    createNodes(Arrays.stream(indexes).max().orElseThrow() + 1);
+    configuredNodes = Arrays.stream(indexes).mapToObj(nodes::get).toList();
+    monitors.values().forEach(monitor -> monitor.applyConfig(createConfig()));
+  }
+
+  private void createNodes(int nodeCount) throws IOException {
+    for (int index = nodes.size(); index < nodeCount; index++) {
       Address http = new Address("127.0.0.1", findFreePort());
       Address raft = new Address("127.0.0.1", findFreePort());
       nodes.add(
           new MonitorConfig(
               "monitor-" + index, http, http, raft, raft, directory.resolve("monitor-" + index)));
     }
-    configuredNodes = Arrays.stream(indexes).mapToObj(nodes::get).toList();
-    monitors.values().forEach(monitor -> monitor.applyConfig(createConfig()));
   }
 
   /** Gives a stopped monitor another Raft address in every configuration. */
@@ -96,8 +101,12 @@ final class TestCluster implements AutoCloseable {
     setMonitors(IntStream.range(0, nodes.size()).toArray());
   }
 
-  /** Makes the peers reach monitor {@code index} through a forwarder. Call before any start. */
+  /**
+   * Makes the peers reach monitor {@code index} through a forwarder. Call before it is configured
+   * on any.
+   */
   TcpForwarder forwardRaftPort(int index) throws IOException {
+    createNodes(index + 1);
     MonitorConfig node = nodes.get(index);
     TcpForwarder forwarder = new TcpForwarder(node.raftListenAddress().port());
     Address raft = new Address("127.0.0.1", forwarder.getPort());
@@ -110,7 +119,10 @@ final class TestCluster implements AutoCloseable {
             raft,
             node.raftListenAddress(),
             node.dataDirectory()));
-    configuredNodes = List.copyOf(nodes);
+    configuredNodes =
+        configuredNodes.stream()
+            .map(listed -> listed.equals(node) ? nodes.get(index) : listed)
+            .toList();
     return forwarder;
   }
 

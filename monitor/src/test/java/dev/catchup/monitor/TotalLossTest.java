@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.recovery.WitnessRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,36 @@ class TotalLossTest extends ClusterFixture {
     assertNotes(1, NOTE);
   }
 
+  /** As above, but every node restarts, and only the witness keeps its disk. */
+  @Test
+  void keepsItsLogIfDisksWithAFutureTermReturnAfterARestartOfEveryNode() throws Exception {
+    cluster = new TestCluster(directory, 3, SHARD_COUNT);
+    FakeCopyAgent agent = cluster.getAgent();
+    restartAgent(new LogPosition(2 * System.currentTimeMillis(), 0));
+    startAllMonitors(3);
+    cluster.stopMonitors(0, 1, 2);
+    for (int index = 0; index < 3; index++) {
+      saveDisk(index);
+      wipeDisk(index);
+    }
+    agent.close();
+    agent.initialPosition = LogPosition.EMPTY;
+    agent.start();
+    startAllMonitors(3);
+    openFinding(0, 1);
+    waitUntilAsserted(() -> assertThat(cluster.addNote(0, "f-1", NOTE)).isEqualTo(200));
+    int leader = cluster.findLeader(0);
+    cluster.stopMonitors(0, 1, 2);
+    agent.close();
+    restoreOldDisk((leader + 1) % 3);
+    restoreOldDisk((leader + 2) % 3);
+
+    agent.start();
+    cluster.startMonitors(0, 1, 2);
+
+    assertNotes((leader + 1) % 3, NOTE);
+  }
+
   @Test
   @ExpectedToFail(value = "K17", withExceptions = AssertionError.class)
   void keepsANoteWithoutABackup() throws Exception {
@@ -66,6 +97,7 @@ class TotalLossTest extends ClusterFixture {
 
   private void restartAgent(LogPosition witnessedPosition) throws IOException {
     cluster.getAgent().close();
+    cluster.getAgent().storedRecord = WitnessRecord.NONE;
     cluster.getAgent().initialPosition = witnessedPosition;
     cluster.getAgent().start();
   }

@@ -37,9 +37,8 @@ class UnwitnessedEntryTest extends ClusterFixture {
 
   @Test
   void confirmsANoteThatHalfOfTheWitnessesKnowOf() throws Exception {
-    cluster = new TestCluster(directory, 3, SHARD_COUNT);
+    startCluster(3);
     cluster.addAbsentAgent();
-    startAllMonitors(3);
 
     assertFindingAndNoteWithoutAFollower();
   }

@@ -3,6 +3,7 @@ package dev.catchup.core.verdict;
 import dev.catchup.core.inventory.Assignment;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.TableBackup;
@@ -39,6 +40,7 @@ final class EvidenceTable {
   private final Map<ViewShard, ReplacedBackup> replacedBackups = new HashMap<>();
   private final Set<ViewShard> viewShardsWithoutResult = new HashSet<>();
   private final Map<String, Failure> callFailuresByAgent = new HashMap<>();
+  private final OutageTable outages = new OutageTable();
 
   /** Ignores a report that was requested before the one that the table holds. */
   void recordReport(
@@ -56,6 +58,7 @@ final class EvidenceTable {
     if (!latest.recordReport(report, epoch, call)) {
       return;
     }
+    outages.recordReport(viewShard, call.agent(), latest);
     if (report.backup() != null && report.result() != null) {
       recordBackup(viewShard, report.backup(), report.result(), call.requestNanos());
     }
@@ -70,16 +73,47 @@ final class EvidenceTable {
     callFailuresByAgent.remove(agent);
   }
 
-  void recordCallFailure(String agent, String detail, long requestNanos) {
+  void recordCallFailure(
+      String agent, String detail, long requestNanos, Set<ViewShard> viewShards) {
     Problem problem = new Problem(Reason.COPY_AGENT_UNREACHABLE, detail);
     callFailuresByAgent.compute(
         agent, (_, previous) -> Failure.extendFailure(previous, problem, requestNanos));
+    for (ViewShard viewShard : viewShards) {
+      outages.recordOutage(new Outage(viewShard, agent, problem.reason(), requestNanos));
+    }
+  }
+
+  OutageTable getOutages() {
+    return outages;
+  }
+
+  /** Returns the problem of a store that keeps the owner from completing an audit. */
+  @Nullable Reason findStoreReason(ViewShard viewShard, Assignment assignment) {
+    LatestReport latest = getLatestReport(viewShard);
+    if (latest == null
+        || latest.getEpoch() != assignment.epoch()
+        || getCallFailure(assignment.owner()) != null) {
+      return null;
+    }
+    Failure failure = latest.getFailure();
+    Evidence evidence = latest.createEvidence();
+    // A gap that is about to be confirmed may be a lost finding.
+    if (failure == null
+        && evidence != null
+        && evidence.result().gaps().groups().stream()
+            .noneMatch(group -> group.isConfirmed() || group.status() == GapStatus.UNCONFIRMED)) {
+      failure = latest.getResultFailure();
+    }
+    return failure != null && failure.problem().reason().concernsStore()
+        ? failure.problem().reason()
+        : null;
   }
 
   void removeViewShard(ViewShard viewShard) {
     if (getLatestReport(viewShard) != null) {
       Objects.requireNonNull(reportsByView.get(viewShard.view())).set(viewShard.shard(), null);
     }
+    outages.removeViewShard(viewShard);
     viewShardsWithoutResult.remove(viewShard);
     backups.remove(viewShard);
     replacedBackups.remove(viewShard);

@@ -30,9 +30,6 @@ final class LatestReport {
   private boolean hasResult;
   private @Nullable Failure failure;
 
-  /** The last failure other than a rebuild, which outlives a restart of the copy agent. */
-  private @Nullable Failure lastFailure;
-
   private @Nullable Failure scrubFailure;
   private @Nullable Failure resultFailure;
 
@@ -80,10 +77,7 @@ final class LatestReport {
     failure =
         problem == null
             ? null
-            : dateFailure(problem, subtractAge(requestNanos, report.failureAgeMillis()));
-    if (failure != null && failure.problem().reason() != Reason.REBUILDING) {
-      lastFailure = failure;
-    }
+            : new Failure(problem, subtractAge(requestNanos, report.failureAgeMillis()));
     scrubFailure = Failure.extendFailure(scrubFailure, report.scrubProblem(), requestNanos);
     resultFailure =
         Failure.extendFailure(
@@ -161,17 +155,6 @@ final class LatestReport {
             newResult.progress(),
             newResult.gaps().withGroups(result.gaps().groups()),
             newResult.problem());
-  }
-
-  /** A failure continues the last one of its reason, unless an audit has succeeded in between. */
-  private Failure dateFailure(Problem problem, long reportedNanos) {
-    if (lastFailure != null
-        && lastFailure.problem().reason() == problem.reason()
-        && lastFailure.sinceNanos() - reportedNanos < 0
-        && (result == null || earliestNanos - lastFailure.sinceNanos() <= 0)) {
-      return new Failure(problem, lastFailure.sinceNanos());
-    }
-    return new Failure(problem, reportedNanos);
   }
 
   /** {@code isSuccessor} is whether the result is the previous one, or a later one of its table. */

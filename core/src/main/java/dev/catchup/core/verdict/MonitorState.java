@@ -10,11 +10,11 @@ import dev.catchup.core.inventory.Assignment;
 import dev.catchup.core.inventory.Settings;
 import dev.catchup.core.inventory.Throttle;
 import dev.catchup.core.inventory.ViewShard;
+import dev.catchup.core.recovery.FindingLoss;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
-import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ReportRenewal;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
@@ -126,7 +126,8 @@ public final class MonitorState {
   }
 
   public void recordCallFailure(String agent, String detail, long requestNanos) {
-    evidenceTable.recordCallFailure(agent, detail, requestNanos);
+    evidenceTable.recordCallFailure(
+        agent, detail, requestNanos, replicated.getInventory().getAssignments(agent).keySet());
   }
 
   /** Returns the backups to send with the next call to {@code agent}, if it may have restarted. */
@@ -279,6 +280,15 @@ public final class MonitorState {
     recovery.setSourceReads(reads);
   }
 
+  /** Returns what {@link #restoreOutages} takes after a restart. */
+  public List<Outage> listOutages() {
+    return evidenceTable.getOutages().listOutages();
+  }
+
+  public void restoreOutages(List<Outage> outages) {
+    outages.forEach(evidenceTable.getOutages()::recordOutage);
+  }
+
   /** Sets the problem that verdicts state while the read barrier fails. */
   public void setOutageCause(Problem cause) {
     recovery.setOutageCause(cause);
@@ -299,6 +309,10 @@ public final class MonitorState {
     if (suspectedLoss.isBefore(position)) {
       suspectedLoss = position;
     }
+  }
+
+  public void setFindingLoss(FindingLoss loss) {
+    recovery.setFindingLoss(loss);
   }
 
   /** Returns whether verdicts do not yet reflect {@link #suspectLoss}, and must not be served. */
@@ -351,17 +365,15 @@ public final class MonitorState {
       return List.of();
     }
     return listExpectedViewShards().entrySet().stream()
-        .filter(entry -> rebuilds.mayLackFindings(entry.getKey(), entry.getValue()))
+        .filter(
+            entry ->
+                rebuilds.mayLackFindings(
+                    entry.getKey(),
+                    entry.getValue(),
+                    recovery.getFindingLoss(),
+                    evidenceTable.findStoreReason(entry.getKey(), entry.getValue())))
         .map(Map.Entry::getKey)
         .toList();
-  }
-
-  /** Returns the configuration error that keeps the owner from auditing {@code viewShard}. */
-  public Optional<Problem> findMismatch(ViewShard viewShard) {
-    return Optional.ofNullable(evidenceTable.getLatestReport(viewShard))
-        .map(LatestReport::getFailure)
-        .map(Failure::problem)
-        .filter(problem -> problem.reason() == Reason.CONFIGURATION_MISMATCH);
   }
 
   public List<Finding> listOpenFindings() {

@@ -3,6 +3,7 @@ package dev.catchup.core.verdict;
 import dev.catchup.core.command.Snapshot;
 import dev.catchup.core.inventory.Assignment;
 import dev.catchup.core.inventory.ViewShard;
+import dev.catchup.core.recovery.FindingLoss;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
@@ -67,17 +68,33 @@ final class RebuildTable {
         && (pendingViewShards.contains(viewShard) || inventory.getAssignment(viewShard) == null);
   }
 
-  /** Without an owner no audit can end the rebuild, and the verdict already says so. */
-  boolean mayLackFindings(ViewShard viewShard, Assignment assignment) {
-    return isPending(viewShard) && !assignment.owner().equals(Assignment.NO_OWNER);
+  /**
+   * Returns whether the verdict must be no_quorum for the findings that it may lack. A store's
+   * problem can prevent the audit for good, so it is the reason instead, unless findings are known
+   * to be lost. A mismatch always is, because only an operator can end it.
+   *
+   * @param storeReason the problem of a store that the owner reports
+   */
+  boolean mayLackFindings(
+      ViewShard viewShard, Assignment assignment, FindingLoss loss, @Nullable Reason storeReason) {
+    // Without an owner no audit can end the rebuild, and the verdict already says so.
+    if (!isPending(viewShard) || assignment.owner().equals(Assignment.NO_OWNER)) {
+      return false;
+    }
+    if (loss == FindingLoss.IMPOSSIBLE && lossPosition.equals(LogPosition.EMPTY)) {
+      return false;
+    }
+    return storeReason == null
+        || (loss == FindingLoss.WITNESSED && storeReason != Reason.CONFIGURATION_MISMATCH);
   }
 
   /**
    * Returns the failure of a view-shard that may lack findings.
    *
    * @param cause the failure that its verdict would have otherwise
+   * @param emptySinceNanos dates the failure while the inventory is empty
    */
-  Failure createFailure(@Nullable Failure cause) {
+  Failure createFailure(@Nullable Failure cause, long emptySinceNanos) {
     String detail =
         "findings may be unlisted until an audit completes, because the monitors started with an"
             + " empty or possibly old log";
@@ -90,7 +107,9 @@ final class RebuildTable {
               + "; "
               + detail;
     }
-    return new Failure(new Problem(Reason.NO_QUORUM, detail), startNanos);
+    return new Failure(
+        new Problem(Reason.NO_QUORUM, detail),
+        inventory.getAssignments().isEmpty() ? emptySinceNanos : startNanos);
   }
 
   List<ViewShard> listPendingViewShards() {

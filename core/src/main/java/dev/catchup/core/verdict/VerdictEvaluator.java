@@ -89,9 +89,14 @@ final class VerdictEvaluator {
       }
     }
     if (time.noQuorumSinceNanos().isEmpty()
-        && rebuildTable.mayLackFindings(viewShard, assignment)) {
+        && rebuildTable.isPending(viewShard)
+        && rebuildTable.mayLackFindings(
+            viewShard,
+            assignment,
+            recovery.getFindingLoss(),
+            evidenceTable.findStoreReason(viewShard, assignment))) {
       status = Status.UNKNOWN;
-      failure = rebuildTable.createFailure(failure);
+      failure = rebuildTable.createFailure(failure, expectedSinceNanos);
       evidenceFailure = failure;
     }
     return new Verdict(
@@ -132,7 +137,7 @@ final class VerdictEvaluator {
     }
     Failure callFailure = evidenceTable.getCallFailure(owner);
     if (callFailure != null) {
-      return callFailure;
+      return evidenceTable.getOutages().dateFailure(viewShard, owner, callFailure);
     }
     if (latestReport == null || latestReport.getEpoch() != assignment.epoch()) {
       return createFailure(
@@ -140,8 +145,9 @@ final class VerdictEvaluator {
           "copy agent " + owner + " has not reported this view-shard",
           expectedSinceNanos);
     }
-    if (latestReport.getFailure() != null) {
-      return latestReport.getFailure();
+    Failure reportedFailure = latestReport.getFailure();
+    if (reportedFailure != null) {
+      return evidenceTable.getOutages().dateFailure(viewShard, owner, reportedFailure);
     }
     if (evidence == null || !latestReport.hasResult()) {
       return createFailure(

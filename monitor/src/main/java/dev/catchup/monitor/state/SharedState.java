@@ -5,6 +5,7 @@ import dev.catchup.core.command.Batch;
 import dev.catchup.core.command.Snapshot;
 import dev.catchup.core.inventory.Settings;
 import dev.catchup.core.inventory.ViewShard;
+import dev.catchup.core.recovery.FindingLoss;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.verdict.MonitorState;
@@ -175,6 +176,11 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
   @Override
   public void suspectLoss(LogPosition position) {
     update(locked -> locked.suspectLoss(position));
+  }
+
+  @Override
+  public void setFindingLoss(FindingLoss loss) {
+    update(locked -> locked.setFindingLoss(loss));
   }
 
   @Override
