@@ -294,7 +294,9 @@ public final class StoreParser {
     C connector = connectors.get(name);
     if (connector == null) {
       throw mapping.createError(
-          "connector", Suggestions.describeUnknownName("connector", name, connectors.keySet()));
+          "connector",
+          Suggestions.describeUnknownName("connector", name, connectors.keySet())
+              + OutdatedPlugins.describePlugins());
     }
     return connector;
   }

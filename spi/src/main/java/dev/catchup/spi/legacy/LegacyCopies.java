@@ -80,7 +80,7 @@ public final class LegacyCopies {
         }
         services.add(iterator.next());
       } catch (ServiceConfigurationError e) {
-        if (!String.valueOf(e.getMessage()).endsWith("not a subtype")) {
+        if (!String.valueOf(e.getMessage()).matches(".*not (a subtype|found)")) {
           throw e;
         }
       }
