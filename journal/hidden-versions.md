@@ -35,7 +35,9 @@ overwritten with wrong content at those times.
 
 ## The position after a hole
 
-A gap that is in no finding takes the snapshot's position if the snapshot is above the previous round's watermark. The
-finding then says that its position is a snapshot's. A failover to an agent with an older snapshot keeps the exact
-position, and so does a finding that is already open. Comparing the due content before and after the hole would keep more
-positions exact, but is wrong when the source returns to that content too.
+A first fix gave every unconfirmed gap the position of a snapshot after a hole. That undid [K79](bugs/K79.md): most keys are not written in
+the hole, and lost their exact position. A key state now carries 16 bits of the due content's hash, and a gap moves only if the
+snapshot has other content than was due.
+
+A key that returns to the held content and then to the due one, all within the hole, looks like a key that was not written. Its finding
+names the earlier entry with that content, which the simulation's checker accepts in this case alone.

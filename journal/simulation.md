@@ -152,3 +152,4 @@ Each change is model-made, and needs a review by a model that did not write it.
 | Without a claim, any version from before the history may be a finding | | Not if its stored position dates it. In turn, foreign content under such a position must be overdue, and need not be a finding | Stricter for [K21](bugs/K21.md). The two records are equal byte for byte, and the checker derives the floor from the faults |
 | A first round dates a stall correctly | 9120550 | After a clock skew, `record_overdue` may be early until a rise is seen | Entries from before an agent's start are dated by wall clocks, so the check of lag ends there too. Only an `UNKNOWN` is excused |
 | Under `watermark: inferred`, the claim is the applier's true position | 227156, 547188, 755639, 769146, 9002630, 9034506 | A key that was below the reported watermark for `gap_timeout` may be a finding. Such seeds are counted, and fail a run above one in 15,000 | [K22's proof](bugs/K22.md) shows that no product meets the old rule for every seed. CI's seeds and the directed scenarios still allow none. **A run of many seeds is weaker than before,** so its summary states the count |
+| A confirmed key lacks the entry at its position | | Or that entry was undone and its content written again, all in a hole | The key is incorrect, and the [observations](hidden-versions.md#the-position-after-a-hole) equal those of a key that was not written |

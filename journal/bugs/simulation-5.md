@@ -2,14 +2,14 @@
 
 - IDs: simulation-5
 - Status: fixed
-- Test: HiddenVersionTest.namesTheSnapshotInsteadOfAnEntryBeforeAHole; SimulationTest.keepsEveryInvariantForEarlierFailures
+- Test: HiddenVersionTest.namesAnEntryBeforeAHoleOnlyIfItsContentIsStillDue; SimulationTest.keepsEveryInvariantForEarlierFailures
 
 Found by the simulation, seeds 21019, 722879, 772644 and 8003607. The copy skips an entry. In a hole of the history, the
 source returns to the held content and leaves it again.
 
 **Cause.** A gap kept its position through a snapshot, although a later entry may be what the copy now lacks.
 
-**Fix.** A gap that is in no finding takes the position of a snapshot that follows a hole. See
+**Fix.** A gap that is in no finding takes the position of a snapshot whose content differs from what was due. See
 [hidden versions](../hidden-versions.md).
 
-**Cost.** A skip within `gap_timeout` before a hole is named by its key and the snapshot's position.
+**Cost.** Up to 3 bytes per key state in a reply.

@@ -235,7 +235,8 @@ record KeyEvaluator(
         traits
             | Trait.OLDER_VERSION.getMaskIf(isOlderVersion)
             | Trait.INEXACT_POSITION.getMaskIf(
-                !expected.isWritten() || position <= source.getSnapshotPosition()));
+                !expected.isWritten() || position <= source.getSnapshotPosition()),
+        expected.isUndecodable() ? 0 : KeyState.hashContent(expected.fingerprint()));
   }
 
   /** Content that no version explains may be a pending entry of several rows, half applied. */

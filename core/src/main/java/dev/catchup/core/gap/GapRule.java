@@ -61,7 +61,7 @@ record GapRule(
    * </pre>
    */
   @Nullable Gap advanceGap(@Nullable Gap recorded, KeyState state, KeyFacts facts) {
-    Gap previous = recorded == null ? null : passHole(recorded.resolveFingerprint(state), state);
+    Gap previous = recorded == null ? null : recorded.resolveFingerprint(state);
     boolean isRepaired =
         previous != null && previous.hasGroup() && repairRule.isRepaired(previous, state);
     Gap gap = isRepaired ? null : previous;
@@ -191,16 +191,6 @@ record GapRule(
   private static boolean mayBeRestored(Gap gap, KeyFacts facts) {
     return gap.stage() == Stage.RESTORED
         || (gap.stage() == Stage.PROVISIONAL && facts.wasWritten());
-  }
-
-  /**
-   * Gives a gap that is in no finding the position of a snapshot that follows a hole: the source
-   * may have undone the entry that the copy lacked before it.
-   */
-  private Gap passHole(Gap gap, KeyState state) {
-    return hasHiddenEntries && !gap.hasGroup() && state.hasTrait(INEXACT_POSITION)
-        ? gap.withPosition(Math.max(gap.position(), state.position()), gap.validUntil())
-        : gap;
   }
 
   private Gap updateGap(Gap gap, KeyState state, Stage stage, long stepNanos) {

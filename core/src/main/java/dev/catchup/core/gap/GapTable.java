@@ -407,9 +407,9 @@ public final class GapTable {
     }
     if (row != null) {
       KeyState next = isNewHistory ? state : row.addRemovedTombstoneTo(state);
+      Gap gap = isHeld ? row.followSnapshot(next) : row.gap();
       rows.putRow(
-          new TrackedKey(
-              isHeld ? next : row.state(), isHeld, row.gap(), row.facts().addRemoval(state)));
+          new TrackedKey(isHeld ? next : row.state(), isHeld, gap, row.facts().addRemoval(state)));
     } else if (state.type() != KeyState.Type.CORRECT
         || state.hasTrait(KeyState.Trait.OLDEST_PENDING)) {
       // A state of another record decides nothing, but the row makes the next round correct it.

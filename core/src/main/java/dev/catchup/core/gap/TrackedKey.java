@@ -130,6 +130,21 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
         getGroupId(), status, key, Math.max(validUntil, Positions.NONE), ageMillis);
   }
 
+  /**
+   * Returns the gap that goes with the state {@code next}. If a snapshot has other content than was
+   * due, hidden versions may have undone the entry that the copy lacked, so it is no longer named.
+   */
+  @Nullable Gap followSnapshot(KeyState next) {
+    boolean isRewritten =
+        next.hasTrait(KeyState.Trait.INEXACT_POSITION)
+            && next.dueContentHash() != state.dueContentHash()
+            && next.dueContentHash() != 0
+            && state.dueContentHash() != 0;
+    return isRewritten && gap != null && !gap.hasGroup() && next.position() > gap.position()
+        ? gap.withPosition(next.position(), gap.validUntil())
+        : gap;
+  }
+
   /** Returns whether the log has lost the entry that would tell a gap of this key from lag. */
   boolean isEntryRemoved() {
     return gap == null

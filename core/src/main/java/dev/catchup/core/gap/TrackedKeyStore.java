@@ -51,6 +51,7 @@ final class TrackedKeyStore {
   private static final int STAGE_SHIFT = 8;
   private static final int GAP_KIND_SHIFT = 12;
   private static final int TRAIT_SHIFT = 16;
+  private static final int CONTENT_HASH_SHIFT = Long.SIZE - KeyState.CONTENT_HASH_BIT_COUNT;
   private static final long IS_STATE_CURRENT = 1L << 32;
   private static final long HAS_GAP = 1L << 33;
   private static final long IS_OLDER_VERSION = 1L << 34;
@@ -185,7 +186,8 @@ final class TrackedKeyStore {
             KINDS[getOrdinal(flags, KIND_SHIFT)],
             table.getColumn(slot, POSITION),
             table.getColumn(slot, PREVIOUS_POSITION),
-            (int) (flags >>> TRAIT_SHIFT) & 0xffff);
+            (int) (flags >>> TRAIT_SHIFT) & 0xffff,
+            (int) (flags >>> CONTENT_HASH_SHIFT));
     KeyFacts facts =
         new KeyFacts(
             table.getColumn(slot, VERIFIED_POSITION),
@@ -221,6 +223,7 @@ final class TrackedKeyStore {
         (long) state.type().ordinal() << TYPE_SHIFT
             | (long) state.kind().ordinal() << KIND_SHIFT
             | (state.traitMask() & 0xffffL) << TRAIT_SHIFT
+            | (long) state.dueContentHash() << CONTENT_HASH_SHIFT
             | (row.isStateCurrent() ? IS_STATE_CURRENT : 0)
             | (facts.wasWritten() ? WAS_WRITTEN : 0)
             | (facts.wasRemoved() ? WAS_REMOVED : 0)

@@ -7,6 +7,8 @@ import dev.catchup.core.report.GapGroup;
 import dev.catchup.spi.Positions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The history lacks versions of a key that has a gap, in a copy without positions. */
 class HiddenVersionTest {
@@ -31,22 +33,23 @@ class HiddenVersionTest {
     fixture.runRounds(30);
 
     fixture.putRecord(KEY, Positions.NONE, -1);
-    takeSnapshot(1_000);
+    takeSnapshot(1_000, 200);
 
     assertThat(listConfirmed(fixture.runRounds(25))).hasSize(1);
   }
 
-  /** The source may have returned to the held content within the hole. */
-  @Test
-  void namesTheSnapshotInsteadOfAnEntryBeforeAHole() {
+  /** With other content at the snapshot, the source may have undone the skipped entry. */
+  @ParameterizedTest
+  @CsvSource({"100, 20", "200, 1000"})
+  void namesAnEntryBeforeAHoleOnlyIfItsContentIsStillDue(int snapshotValue, long expectedPosition) {
     fixture.skipWrite(KEY, 100);
     fixture.runRounds(30);
 
-    takeSnapshot(1_000);
+    takeSnapshot(1_000, snapshotValue);
 
     assertThat(listConfirmed(fixture.runRounds(25)))
         .extracting(GapGroup::fromPosition)
-        .containsExactly(1_000L);
+        .containsExactly(expectedPosition);
   }
 
   @Test
@@ -63,11 +66,11 @@ class HiddenVersionTest {
     }
   }
 
-  private void takeSnapshot(long position) {
+  private void takeSnapshot(long position, int value) {
     fixture.replaceSource(AuditFixture.HISTORY_ID, 0);
     fixture.source.beginSnapshot(position, null);
     for (int key = 0; key < KEY_COUNT; key++) {
-      fixture.commitEntry(position, key, key == KEY ? 200 : key);
+      fixture.commitEntry(position, key, key == KEY ? value : key);
     }
     fixture.source.markCompacted(position);
     fixture.copy.setWatermark(position);

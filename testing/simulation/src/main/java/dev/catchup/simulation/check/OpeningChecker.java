@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -134,7 +135,8 @@ final class OpeningChecker {
     long validUntil = read.findValidUntil(key);
     Supplier<String> detail =
         () -> "key=%d, position=%d, validUntil=%d".formatted(key, position, validUntil);
-    Invariant.P2_FINDING_NAMES_INCORRECT_KEY.check(validUntil < position, detail);
+    Invariant.P2_FINDING_NAMES_INCORRECT_KEY.check(
+        validUntil < position || isRepeatedInHole(read, key, position), detail);
     Invariant.P2_LAG_IS_NOT_MISSING.check(
         getEvidence(read).missingKeys().get(key) || countInferenceError(read, key), detail);
     checkPosition(read, key, position);
@@ -155,6 +157,20 @@ final class OpeningChecker {
       inferredClaims.recordError();
     }
     return isError;
+  }
+
+  /**
+   * Returns whether the entry at {@code position} was undone and then written again, all before the
+   * agent's history begins. That looks like a key which was not written at all.
+   */
+  private static boolean isRepeatedInHole(JudgedRead read, int key, long position) {
+    long floor = read.outcome().bounds().getFloor();
+    Optional<Row> due = read.log().findEntryAsOf(key, floor).map(LogEntry::row);
+    return read.findValidUntil(key) < floor
+        && read.log()
+            .findEntryAsOf(key, position)
+            .filter(entry -> due.isPresent() && entry.row().hasContentOf(due.get()))
+            .isPresent();
   }
 
   /** Checks the position at which a gap is confirmed, or to which a confirmed one has moved. */
