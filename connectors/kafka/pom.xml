@@ -15,7 +15,7 @@
   <description>Kafka connector</description>
 
   <properties>
-    <!-- Each class has brokers of its own, and mostly waits for them. -->
+    <!-- Each fork has brokers of its own, and mostly waits for them. -->
     <forkCount>2</forkCount>
   </properties>
 
@@ -95,6 +95,21 @@
             </goals>
           </execution>
         </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <properties>
+            <!-- Applies to the methods of the classes that declare @Execution(CONCURRENT). -->
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled=true
+              junit.jupiter.execution.parallel.mode.classes.default=same_thread
+              junit.jupiter.execution.parallel.config.strategy=fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism=4
+              junit.jupiter.execution.parallel.config.fixed.max-pool-size=4
+            </configurationParameters>
+          </properties>
+        </configuration>
       </plugin>
     </plugins>
   </build>

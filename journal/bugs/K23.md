@@ -2,7 +2,7 @@
 
 - IDs: K23
 - Status: open, the search by timestamp no longer gives up, but a batch without a follower or a new timestamp stays hidden
-- Test: ReplicatedTopicCases.findsHiddenBatchWithoutFollowerOrNewTimestamp, ReplicatedTopicCases.findsHiddenBatchAfterClockStep
+- Test: ReplicatedTopicTest.findsHiddenBatchWithoutFollowerOrNewTimestamp, ReplicatedTopicTest.findsHiddenBatchAfterClockStep
 
 A model-run program found it, by flipping base offsets on real brokers ([kafka-reader.md](../kafka-reader.md#what-stays-hidden)).
 

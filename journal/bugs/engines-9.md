@@ -2,7 +2,7 @@
 
 - IDs: engines-9
 - Status: open, the false finding is fixed, but the key is undecidable until it is written in full
-- Test: DebeziumTopicCases.completesPlaceholderFromAnotherPartition, PlacementTest.showsOnlyUnexplainedRecordToLaterUndecodableVersion
+- Test: DebeziumTopicTest.completesPlaceholderFromAnotherPartition, PlacementTest.showsOnlyUnexplainedRecordToLaterUndecodableVersion
 - Failing cases: `toast-update-in-added-partition`
 
 A model-run test found it. A key's first event in an added partition left a large column unchanged, and the old shard was `MISSING`.

@@ -4,6 +4,7 @@ import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.connector.kafka.format.RecordFormat;
 import dev.catchup.connector.kafka.source.BrokerBudgets;
 import dev.catchup.connector.kafka.source.KafkaSource;
+import dev.catchup.connector.support.http.CredentialTransport;
 import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.Source;
@@ -38,6 +39,7 @@ public final class KafkaSourceConnector implements SourceConnector {
         "bootstrap_servers",
         ReadBudget.OPTION_NAME,
         "properties",
+        CredentialTransport.OPTION_NAME,
         "schema_registry_username",
         "schema_registry_password");
   }

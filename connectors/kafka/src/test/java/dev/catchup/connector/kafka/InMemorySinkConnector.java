@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.catchup.spi.Copy;
 import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.Options;
@@ -22,12 +23,12 @@ import org.apache.kafka.common.utils.Utils;
 
 /**
  * A sink table with one string field, and neither positions nor a watermark. A row's shard follows
- * from the option {@code partition_count}, or else from {@link #SHARDS_BY_KEY}, or is 0.
+ * from the option {@code partition_count}, or else from {@link Table#shardsByKey}, or is 0.
  */
 public final class InMemorySinkConnector implements CopyConnector, Copy {
-  static final Map<String, String> TITLES_BY_KEY = new ConcurrentHashMap<>();
+  record Table(Map<String, String> titlesByKey, Map<String, Integer> shardsByKey) {}
 
-  static final Map<String, Integer> SHARDS_BY_KEY = new ConcurrentHashMap<>();
+  private static final Map<String, Table> TABLES_BY_NAME = new ConcurrentHashMap<>();
 
   record Partitioner(int partitionCount) implements ShardRule {
     @Override
@@ -41,7 +42,14 @@ public final class InMemorySinkConnector implements CopyConnector, Copy {
     }
   }
 
+  private Table table;
   private ShardRule rule;
+
+  /** Returns the table that the option {@code table} selects. */
+  static Table getTable(String name) {
+    return TABLES_BY_NAME.computeIfAbsent(
+        name, _ -> new Table(new ConcurrentHashMap<>(), new ConcurrentHashMap<>()));
+  }
 
   @Override
   public Optional<ShardRule> findShardRule(Options options) {
@@ -61,6 +69,7 @@ public final class InMemorySinkConnector implements CopyConnector, Copy {
   @Override
   public Copy configure(Options options, List<Field> fields) {
     InMemorySinkConnector copy = new InMemorySinkConnector();
+    copy.table = getTable(options.getString("table"));
     copy.rule = findShardRule(options).orElse(null);
     return copy;
   }
@@ -87,7 +96,7 @@ public final class InMemorySinkConnector implements CopyConnector, Copy {
 
     @Override
     public void readChanges(CopySink sink) {
-      Map<String, String> titles = Map.copyOf(TITLES_BY_KEY);
+      Map<String, String> titles = Map.copyOf(table.titlesByKey());
       if (!titles.equals(deliveredTitles)) {
         deliveredTitles = titles;
         shards.forEach(sink::resetShard);
@@ -95,7 +104,7 @@ public final class InMemorySinkConnector implements CopyConnector, Copy {
             (key, title) ->
                 sink.putRecord(
                     rule == null
-                        ? SHARDS_BY_KEY.getOrDefault(key, 0)
+                        ? table.shardsByKey().getOrDefault(key, 0)
                         : rule.computeShard(key.getBytes(UTF_8)),
                     hasher.hashKey(key.getBytes(UTF_8), 0, key.length()),
                     Positions.NONE,
@@ -110,7 +119,7 @@ public final class InMemorySinkConnector implements CopyConnector, Copy {
 
     @Override
     public void listKeys(int shard, Consumer<byte[]> consumer) {
-      TITLES_BY_KEY.keySet().forEach(key -> consumer.accept(key.getBytes(UTF_8)));
+      table.titlesByKey().keySet().forEach(key -> consumer.accept(key.getBytes(UTF_8)));
     }
 
     @Override

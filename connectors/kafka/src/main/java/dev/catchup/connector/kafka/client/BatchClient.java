@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.ApiVersions;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -39,6 +41,8 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -126,6 +130,35 @@ public final class BatchClient implements AutoCloseable {
       topic.partitions().forEach(lookup -> lookups.put(lookup.partitionIndex(), lookup));
     }
     return lookups;
+  }
+
+  /**
+   * Returns the offset at which each of {@code epochs} ends in the leader's log, by partition
+   * index. It omits an epoch that this log lacks.
+   */
+  public Map<Integer, Long> findEpochEndOffsets(
+      Node leader, String topic, Map<Integer, Integer> epochs) throws IOException {
+    var request = new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic().setTopic(topic);
+    epochs.forEach(
+        (index, epoch) ->
+            request
+                .partitions()
+                .add(
+                    new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()
+                        .setPartition(index)
+                        .setLeaderEpoch(epoch)));
+    var topics = new OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection();
+    topics.add(request);
+    var response =
+        (OffsetsForLeaderEpochResponse)
+            sendRequest(leader, OffsetsForLeaderEpochRequest.Builder.forConsumer(topics));
+    return response.data().topics().stream()
+        .flatMap(result -> result.partitions().stream())
+        .filter(
+            end ->
+                end.errorCode() == Errors.NONE.code()
+                    && Objects.equals(end.leaderEpoch(), epochs.get(end.partition())))
+        .collect(Collectors.toMap(end -> end.partition(), end -> end.endOffset()));
   }
 
   /**

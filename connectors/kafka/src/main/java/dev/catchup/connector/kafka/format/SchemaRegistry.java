@@ -2,6 +2,7 @@ package dev.catchup.connector.kafka.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.catchup.connector.support.http.CredentialTransport;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import java.io.IOException;
@@ -82,6 +83,11 @@ final class SchemaRegistry {
           "schema_registry_url",
           "schema_registry_url must be http[s]://host[:port][/path]; a password belongs in schema_registry_password");
     }
+    CredentialTransport.requireProtection(
+        options,
+        url,
+        "schema_registry_password",
+        options.findString("schema_registry_username").isPresent());
     return new SchemaRegistry(
         url.replaceFirst("/+$", ""),
         options

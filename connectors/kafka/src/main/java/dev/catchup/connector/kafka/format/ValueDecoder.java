@@ -66,6 +66,10 @@ final class ValueDecoder {
     this.scope = scope;
   }
 
+  Scope getScope() {
+    return scope;
+  }
+
   boolean decodesAllTypes() {
     return scope == Scope.ALL;
   }

@@ -2,10 +2,11 @@ package dev.catchup.connector.kafka.log;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.catchup.connector.kafka.client.Head;
+import com.google.common.collect.Maps;
 import dev.catchup.connector.kafka.client.RecordFetcher;
 import dev.catchup.connector.kafka.format.PartitionDecoder;
 import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
@@ -29,7 +30,8 @@ final class BrokerLogReader implements CopyReader {
   private final @Nullable RecordFetcher fetcher;
   private final DecoderPool decoders;
   private final Map<Integer, ReplicaFollower> replicas = new TreeMap<>();
-  private final @Nullable LeaderHeads leaderHeads;
+  private final @Nullable LeaderClient leaders;
+  private final RetentionCheck retention = new RetentionCheck();
   private final LogScrubber scrubber;
   private HighWatermarkCheckpoint checkpoint = HighWatermarkCheckpoint.EMPTY;
 
@@ -39,7 +41,7 @@ final class BrokerLogReader implements CopyReader {
     fetcher = log.cluster() == null ? null : new RecordFetcher(log.cluster(), "catchup-log");
     decoders = new DecoderPool(hasher, Runtime.getRuntime().availableProcessors());
     shards.forEach(shard -> replicas.put(shard, new ReplicaFollower(log, shard, fetcher)));
-    leaderHeads = log.cluster() == null ? null : new LeaderHeads(log.cluster());
+    leaders = log.cluster() == null ? null : new LeaderClient(log.cluster());
     scrubber = new LogScrubber(List.copyOf(replicas.values()), log.disk());
   }
 
@@ -70,47 +72,74 @@ final class BrokerLogReader implements CopyReader {
     if (!Files.isDirectory(log.directory())) {
       throw new IOException("the log directory " + log.directory() + " does not exist");
     }
-    long startNanos = System.nanoTime();
+
     // Both proofs of commitment precede the reads, so that they hold for the bytes that are read.
     checkpoint = checkpoint.readIfChanged(log.directory(), log.topic());
     List<Integer> changedShards =
         replicas.keySet().stream().filter(shard -> getReplica(shard).detectChange()).toList();
-    Map<Integer, Head> heads =
-        leaderHeads == null ? Map.of() : leaderHeads.fetchHeads(changedShards);
+    Map<Integer, Long> committedOffsets =
+        leaders == null
+            ? Map.of()
+            : leaders.fetchCommittedOffsets(
+                changedShards, shard -> getReplica(shard).readLastEpoch());
     Map<Integer, IOException> failures =
         decoders.readReplicas(
             replicas.values(),
             sink,
             (replica, writer, mustYield) ->
-                replica.readChanges(checkpoint, heads.get(replica.getShard()), writer, mustYield));
+                replica.readChanges(
+                    checkpoint,
+                    committedOffsets.getOrDefault(replica.getShard(), 0L),
+                    writer,
+                    mustYield));
+    if (leaders != null) {
+      retention.checkReplicas(
+          Maps.transformValues(replicas, ReplicaFollower::getStartOffset), leaders);
+    }
     for (ReplicaFollower replica : replicas.values()) {
       int shard = replica.getShard();
-      long damagedOffset = replica.getDamagedOffset();
-      if (damagedOffset != LogCursor.NO_DAMAGE) {
-        sink.markStorageDamaged(
-            shard,
-            "the replica's log is damaged at offset %d, where consumers and followers would fail; replicate the partition to this broker again"
-                .formatted(damagedOffset));
+      String problem =
+          failures.containsKey(shard)
+              ? "cannot read the replica: " + failures.get(shard)
+              : findProblem(replica, leaders == null || committedOffsets.containsKey(shard));
+      if (problem != null) {
+        sink.markUnavailable(shard, problem);
+      } else {
+        stateConditions(replica, sink);
       }
-      if (failures.containsKey(shard)) {
-        sink.markUnavailable(shard, "cannot read the replica: " + failures.get(shard));
-      } else if (replica.hasBacklog()) {
-        sink.markUnavailable(shard, "the agent has yet to reach the end of the replica's log");
-      } else if (replica.countIncompleteRecords() > 0) {
-        sink.markUnavailable(
-            shard,
-            "%d records have a TOAST placeholder whose value the topic no longer holds; set REPLICA IDENTITY FULL on the table"
-                .formatted(replica.countIncompleteRecords()));
-      } else if (replica.getStartOffset() > 0
-          && (leaderHeads == null || !leaderHeads.keepsLiveRecords(shard))) {
-        sink.markUnavailable(
-            shard,
-            "the replica starts at offset %d, and retention may have removed the older records"
-                .formatted(replica.getStartOffset()));
-      } else if (leaderHeads != null && replica.detectOutdatedProof(heads.get(shard), startNanos)) {
-        sink.markUnavailable(
-            shard, "no leader has said which of the replica's newest records are committed");
-      }
+    }
+  }
+
+  /** Returns why this read proves nothing about {@code replica}, or null. */
+  private @Nullable String findProblem(ReplicaFollower replica, boolean hasCommittedOffset) {
+    if (replica.hasBacklog()) {
+      return "the agent has yet to reach the end of the replica's log";
+    }
+    if (replica.countIncompleteRecords() > 0) {
+      return "%d records have a TOAST placeholder whose value the topic no longer holds; set REPLICA IDENTITY FULL on the table"
+          .formatted(replica.countIncompleteRecords());
+    }
+    if (retention.findFirstOffset(replica.getShard(), replica.getStartOffset()).isEmpty()) {
+      return "the replica starts at offset %d, and no leader has said whether retention has removed the older records"
+          .formatted(replica.getStartOffset());
+    }
+    // With an older proof, the delay of the auditor would look like lag of the replica.
+    return !hasCommittedOffset && replica.hasUndeliveredRecords()
+        ? "no leader has said which of the replica's newest records are committed"
+        : null;
+  }
+
+  private void stateConditions(ReplicaFollower replica, CopySink sink) {
+    int shard = replica.getShard();
+    retention
+        .findFirstOffset(shard, replica.getStartOffset())
+        .ifPresent(offset -> sink.setFirstPosition(shard, offset));
+    if (replica.getDamagedOffset() != LogCursor.NO_DAMAGE) {
+      sink.markRowsUnreadable(shard);
+      sink.markStorageDamaged(
+          shard,
+          "the replica's log is damaged at offset %d, where consumers and followers would fail; replicate the partition to this broker again"
+              .formatted(replica.getDamagedOffset()));
     }
   }
 
@@ -135,8 +164,8 @@ final class BrokerLogReader implements CopyReader {
 
   @Override
   public void close() {
-    if (leaderHeads != null) {
-      leaderHeads.close();
+    if (leaders != null) {
+      leaders.close();
     }
     if (fetcher != null) {
       fetcher.close();

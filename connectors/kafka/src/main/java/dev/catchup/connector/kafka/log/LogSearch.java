@@ -36,7 +36,7 @@ final class LogSearch {
   void listKeys(Consumer<byte[]> consumer) throws IOException {
     Set<ByteBuffer> keys = new HashSet<>();
     CommittedLog.RecordConsumer collector =
-        (_, key, value, isDamaged) -> {
+        (_, key, value, isDamaged, _) -> {
           Change change = format.decodeRecord(key, value);
           if (change.kind == Change.Kind.TRUNCATION) {
             keys.clear();
@@ -60,7 +60,7 @@ final class LogSearch {
     CommittedLog log = new CommittedLog(storage);
     log.readChanges(
         endOffset,
-        (offset, key, value, isDamaged) -> {
+        (offset, key, value, isDamaged, _) -> {
           Change change = format.decodeRecord(key, value);
           if (change.kind == Change.Kind.TRUNCATION) {
             document = null;

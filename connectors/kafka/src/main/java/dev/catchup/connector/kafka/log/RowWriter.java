@@ -8,6 +8,7 @@ import dev.catchup.spi.RowHasher;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Hashes records on one thread, and passes them in batches to a sink that others share. */
 final class RowWriter {
@@ -38,19 +39,33 @@ final class RowWriter {
     addCall(() -> sink.setWatermark(shard, position));
   }
 
-  void writeChange(int shard, long offset, Change change, boolean isDamaged) {
-    if (change.kind == Change.Kind.TRUNCATION && !isDamaged) {
-      resetShard(shard);
-      return;
+  void writeChange(int shard, long offset, Change change) {
+    switch (change.kind) {
+      case TRUNCATION -> resetShard(shard);
+      case DELETE -> {
+        KeyId key = hashKey(change);
+        addCall(() -> sink.deleteRecord(shard, key));
+      }
+      case WRITE, UNDECODABLE -> putRecord(shard, offset, change, hashDocument(change.document));
     }
-    KeyId key = hasher.hashKey(change.key, 0, change.key.length);
-    byte[] document = isDamaged ? DAMAGED_DOCUMENT : change.document;
-    if (change.kind == Change.Kind.DELETE && !isDamaged) {
-      addCall(() -> sink.deleteRecord(shard, key));
-    } else {
-      long rowHash = jsonHasher.hashRow(document, 0, document.length).hash();
-      addCall(() -> sink.putRecord(shard, key, offset, rowHash));
-    }
+  }
+
+  /**
+   * Writes a row that differs from the source's, unless the record is intact after all.
+   *
+   * @param corrected the record without the bit that the CRC has located
+   * @param storedDocument its document with that bit, or null. If the two differ, at most one is
+   *     the source's
+   */
+  void writeDamagedRecord(
+      int shard, long offset, Change corrected, byte @Nullable [] storedDocument) {
+    boolean isComparable =
+        storedDocument != null && hashDocument(storedDocument) != hashDocument(corrected.document);
+    putRecord(
+        shard,
+        offset,
+        corrected,
+        hashDocument(storedDocument != null && isComparable ? storedDocument : DAMAGED_DOCUMENT));
   }
 
   /** Hashes each field of a stored document; see {@code CopyReader.readRecord}. */
@@ -65,6 +80,19 @@ final class RowWriter {
       pendingCalls.forEach(Runnable::run);
     }
     pendingCalls.clear();
+  }
+
+  private void putRecord(int shard, long offset, Change change, long rowHash) {
+    KeyId key = hashKey(change);
+    addCall(() -> sink.putRecord(shard, key, offset, rowHash));
+  }
+
+  private KeyId hashKey(Change change) {
+    return hasher.hashKey(change.key, 0, change.key.length);
+  }
+
+  private long hashDocument(byte[] document) {
+    return jsonHasher.hashRow(document, 0, document.length).hash();
   }
 
   private void addCall(Runnable call) {

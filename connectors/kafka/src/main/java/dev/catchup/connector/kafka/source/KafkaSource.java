@@ -48,6 +48,12 @@ public record KafkaSource(
   /** Each subset of this many added columns is an alternative document. */
   private static final int MAX_NULL_COLUMN_COUNT = 6;
 
+  private static final String ENCODING_EXPLANATION =
+      "the copy stores values in the converter's encoding, such as a date as a number of"
+          + " days; set the source's option decode_logical_types to false";
+  private static final String SOFT_DELETE_EXPLANATION =
+      "the copy keeps a row that the topic marks as deleted; set the source's option soft_deletes to true";
+
   public KafkaSource(
       KafkaSettings settings, RecordFormat format, int shardCount, BrokerBudgets budgets) {
     this(settings, format, shardCount, budgets, format.hasSchemas(), new StatedColumns());
@@ -155,24 +161,27 @@ public record KafkaSource(
   @Override
   public List<AlternativeDocument> readAlternativeDocuments(
       int shard, long position, boolean hasJsonColumns) throws IOException {
-    RecordFormat encodedFormat = format.findEncodedFormat(hasJsonColumns);
-    if (encodedFormat == null) {
+    if (!format.hasSchemas()) {
       return List.of();
     }
     try (RecordFetcher fetcher = new RecordFetcher(settings, OPERATOR_CLIENT_ID)) {
       ConsumerRecord<byte[], byte[]> record = fetcher.findRecord(shard, position);
-      Change encoded = record == null ? null : decodeRecord(encodedFormat, fetcher, record);
-      if (record == null || encoded == null || encoded.kind != Change.Kind.WRITE) {
+      if (record == null) {
         return List.of();
       }
       TopicColumns known = getColumns(shard);
-      List<AlternativeDocument> alternatives = new ArrayList<>();
-      alternatives.add(
-          new AlternativeDocument(
-              known.createDocument(encoded),
-              "the copy stores values in the converter's encoding, such as a date as a number of"
-                  + " days; set the source's option decode_logical_types to false"));
       Change decoded = decodeRecord(format, fetcher, record);
+      boolean isDelete = decoded.kind == Change.Kind.DELETE;
+      RecordFormat otherFormat =
+          isDelete ? format.withSoftDeletes() : format.findEncodedFormat(hasJsonColumns);
+      Change other = otherFormat == null ? null : decodeRecord(otherFormat, fetcher, record);
+      List<AlternativeDocument> alternatives = new ArrayList<>();
+      if (other != null && other.kind == Change.Kind.WRITE) {
+        alternatives.add(
+            new AlternativeDocument(
+                known.createDocument(other),
+                isDelete ? SOFT_DELETE_EXPLANATION : ENCODING_EXPLANATION));
+      }
       List<String> names = known.listAssumedNames(decoded);
       if (decoded.kind == Change.Kind.WRITE && !names.isEmpty()) {
         Sets.powerSet(Set.copyOf(names.subList(0, Math.min(names.size(), MAX_NULL_COLUMN_COUNT))))

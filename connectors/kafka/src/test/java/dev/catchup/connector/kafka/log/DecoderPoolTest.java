@@ -56,12 +56,12 @@ class DecoderPoolTest {
     RecordingCopySink sink = new RecordingCopySink();
     RowWriter writer = new RowWriter(Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1), sink);
 
-    replica.readChanges(checkpoint, null, writer, () -> true);
+    replica.readChanges(checkpoint, 0, writer, () -> true);
     writer.flushCalls();
     assertThat(replica.hasBacklog()).isTrue();
     assertThat(sink.getWatermark(0)).isEqualTo(Positions.NONE);
 
-    replica.readChanges(checkpoint, null, writer, () -> true);
+    replica.readChanges(checkpoint, 0, writer, () -> true);
     writer.flushCalls();
     assertThat(replica.hasBacklog()).isFalse();
     assertThat(sink.getWatermark(0)).isEqualTo(recordCount - 1);
@@ -91,7 +91,7 @@ class DecoderPoolTest {
     for (int offset = 0; offset < RECORD_COUNT; offset++) {
       String key = replica.getShard() + "-" + offset;
       Change change = Change.createChange(key.getBytes(UTF_8), createDocument(key).getBytes(UTF_8));
-      writer.writeChange(replica.getShard(), offset, change, false);
+      writer.writeChange(replica.getShard(), offset, change);
     }
   }
 }

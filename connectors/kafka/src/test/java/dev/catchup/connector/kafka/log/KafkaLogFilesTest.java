@@ -39,11 +39,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each record's title equals its key. */
+@Execution(ExecutionMode.CONCURRENT)
 class KafkaLogFilesTest {
   private final RowHasher hasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1);
   private LogDirectory logs;
@@ -83,7 +85,8 @@ class KafkaLogFilesTest {
       follower = new CopyFollower(copy, Set.of(0), hasher);
       List<Integer> unavailableShards = new ArrayList<>();
       follower.getSink().setUnavailableShardConsumer(unavailableShards::add);
-      follower.readUntil(() -> assertThat(unavailableShards).contains(0));
+      follower.readChanges();
+      assertThat(unavailableShards).containsExactly(0);
 
       unavailableShards.clear();
       logs.setHighWatermark(0, 2);
@@ -188,7 +191,6 @@ class KafkaLogFilesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "K33", withExceptions = AssertionError.class)
   void namesNoIntactRecordWithoutAnotherReplica() throws IOException {
     logs.appendBatches(0, 0, createBatch(0, "intact", "x".repeat(1200)));
     logs.setHighWatermark(0, 2);
@@ -196,7 +198,9 @@ class KafkaLogFilesTest {
     LogDirectory.imitateFlippedBit(
         segment, Files.readString(segment, ISO_8859_1).lastIndexOf("intact"));
 
-    assertThat(findDamagedRows(List.of(createRow("intact", 0)))).isEmpty();
+    Row damagedRow = createRow("x".repeat(1200), 1);
+    assertThat(findDamagedRows(List.of(createRow("intact", 0), damagedRow)))
+        .containsExactly(damagedRow);
   }
 
   @Test

@@ -4,51 +4,39 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.contract.MapOptions;
-import dev.catchup.connector.contract.RecordingSourceSink;
 import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
 import dev.catchup.connector.kafka.KafkaWatermarkConnector;
-import dev.catchup.connector.kafka.TestCluster;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.SourceReader;
 import dev.catchup.spi.WatermarkSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open transactions and consumer groups, on the brokers of {@link KafkaSourceTest}. */
-abstract class TransactionCases {
+/** Open transactions and consumer groups. */
+@Execution(ExecutionMode.CONCURRENT)
+class TransactionTest extends TopicTestBase {
   private static final String DOCUMENT = "{}";
-
-  private final KafkaSourceTest fixture;
-  private final TestCluster cluster;
-  private final Admin admin;
-  private final RecordingSourceSink sink = new RecordingSourceSink();
-  private String topic;
-
-  TransactionCases(KafkaSourceTest fixture, TestCluster cluster, Admin admin) {
-    this.fixture = fixture;
-    this.cluster = cluster;
-    this.admin = admin;
-  }
 
   @BeforeEach
   void createTopic() throws Exception {
-    topic = fixture.useNewTopic(List.of(0), Map.of());
+    useNewTopic(List.of(0), Map.of());
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void reportsCommittedRecordsBehindOpenTransaction(boolean isTransactional) throws Exception {
-    try (SourceReader reader = fixture.getSource().openReader("reader", Set.of(0), Map.of());
+    try (SourceReader reader = getSource().openReader("reader", Set.of(0), Map.of());
         var stalled = beginTransaction("stalled");
         var other = beginTransaction("other")) {
       sendRecord(stalled, "undecided");
@@ -65,7 +53,7 @@ abstract class TransactionCases {
         sendRecord(other, "acknowledged");
         other.commitTransaction();
       } else {
-        fixture.commitEntry(0, "acknowledged", DOCUMENT);
+        commitEntry(0, "acknowledged", DOCUMENT);
       }
       sink.readUntil(reader, () -> shard.openTransaction.heldBackSinceNanos().isPresent());
       assertThat(shard.head).isEqualTo(Positions.BEFORE_FIRST);
@@ -80,7 +68,7 @@ abstract class TransactionCases {
 
   @Test
   void givesWatermarkToPartitionWithoutCommittedOffset() throws Exception {
-    fixture.commitEntry(0, "a", DOCUMENT);
+    commitEntry(0, "a", DOCUMENT);
     Map<String, Object> options =
         Map.of("bootstrap_servers", cluster.getBootstrapServers(), "topic", topic, "group", topic);
     WatermarkSource source = new KafkaWatermarkConnector().configure(new MapOptions(options));
@@ -94,7 +82,7 @@ abstract class TransactionCases {
       await()
           .ignoreExceptions()
           .until(both::readWatermarks, Map.of(1, Positions.BEFORE_FIRST)::equals);
-      fixture.commitEntry(1, "b", DOCUMENT);
+      commitEntry(1, "b", DOCUMENT);
       assertThat(both.readWatermarks()).isEmpty();
       admin
           .alterConsumerGroupOffsets(

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import dev.catchup.connector.contract.MapOptions;
-import dev.catchup.connector.contract.RecordingSourceSink;
 import dev.catchup.connector.kafka.KafkaSourceConnector;
 import dev.catchup.connector.kafka.LogDirectory;
-import dev.catchup.connector.kafka.TestCluster;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.SourceReader;
 import java.lang.management.ManagementFactory;
@@ -18,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import javax.management.ObjectName;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -26,17 +23,12 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A first read of a topic with many partitions on one broker. */
-abstract class BacklogCases {
-  private final TestCluster cluster;
-  private final Admin admin;
-  private final RecordingSourceSink sink = new RecordingSourceSink();
-
-  BacklogCases(TestCluster cluster, Admin admin) {
-    this.cluster = cluster;
-    this.admin = admin;
-  }
+@Execution(ExecutionMode.CONCURRENT)
+class BacklogReadTest extends TopicTestBase {
 
   @Test
   void readsBacklogsOfManyPartitionsInSmallFetches() throws Exception {

@@ -1,97 +1,43 @@
 package dev.catchup.connector.kafka.source;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.base.Splitter;
-import dev.catchup.connector.contract.RecordingSourceSink;
 import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
 import dev.catchup.connector.kafka.LogDirectory;
-import dev.catchup.connector.kafka.TestCluster;
 import dev.catchup.connector.kafka.log.SegmentFiles;
 import dev.catchup.spi.Positions;
-import dev.catchup.spi.Source.ResumePoint;
 import dev.catchup.spi.SourceReader;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.LongStream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/**
- * Topics whose replicas differ, on the brokers of {@link KafkaSourceTest}. Broker 2 never compacts.
- */
-abstract class ReplicatedTopicCases {
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final String DOCUMENT = LogDirectory.createDocument("x".repeat(300));
-
-  /** A segment has room for two batches of one {@link #DOCUMENT}, and no further marker. */
-  private static final String SEGMENT_BYTES = "800";
-
-  private static final Map<String, String> UNCLEANED =
-      Map.of(
-          "cleanup.policy", "compact",
-          "internal.segment.bytes", SEGMENT_BYTES,
-          "min.compaction.lag.ms", "86400000");
-  private static final Map<String, String> CLEANED =
-      Map.of(
-          "cleanup.policy", "compact",
-          "segment.ms", "1",
-          "min.cleanable.dirty.ratio", "0",
-          "delete.retention.ms", "0");
-
-  private final KafkaSourceTest fixture;
-  private final TestCluster cluster;
-  private final Admin admin;
-  private final RecordingSourceSink sink = new RecordingSourceSink();
-  private final KafkaProducer<String, String> producer;
-  private long timestamp = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
-
-  /** With 0, a search by timestamp cannot find a hidden batch. */
-  private long timestampStep;
-
-  private String topic;
-
-  ReplicatedTopicCases(KafkaSourceTest fixture, TestCluster cluster, Admin admin) {
-    this.admin = admin;
-    this.fixture = fixture;
-    this.cluster = cluster;
-    producer = cluster.createProducer(Map.of());
-  }
-
-  @AfterEach
-  void closeProducer() {
-    producer.close(Duration.ZERO);
-  }
+/** Topics whose replicas differ. */
+@Execution(ExecutionMode.CONCURRENT)
+class ReplicatedTopicTest extends ReplicatedTopicTestBase {
 
   /** Bit 63 makes the base offset negative. */
   @ParameterizedTest
   @CsvSource({"4, 2, 0", "4, 2, 10", "0, 63, 0", "6, 63, 10"})
   void readsHiddenBatchFromFollower(long baseOffset, int bitIndex, long step) throws Exception {
-    topic = fixture.useNewTopic(List.of(0, 2), UNCLEANED);
+    useNewTopic(List.of(0, 2), UNCLEANED);
     timestampStep = step;
     List<String> expectedEntries = commitDistinctKeys();
     flipBaseOffset(0, baseOffset, bitIndex);
@@ -101,7 +47,7 @@ abstract class ReplicatedTopicCases {
   /** Eleven earlier batches have a higher timestamp than the one before the hidden batch. */
   @Test
   void findsHiddenBatchAfterClockStep() throws Exception {
-    topic = fixture.useNewTopic(List.of(0), UNCLEANED);
+    useNewTopic(List.of(0), UNCLEANED);
     for (int index = 0; index < 16; index++) {
       timestampStep = index == 11 ? -1000 : index == 12 ? 1001 : 10;
       sendRecord(producer, 0, "key-" + index, DOCUMENT);
@@ -113,7 +59,7 @@ abstract class ReplicatedTopicCases {
   @Test
   @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
   void findsHiddenBatchWithoutFollowerOrNewTimestamp() throws Exception {
-    topic = fixture.useNewTopic(List.of(0), UNCLEANED);
+    useNewTopic(List.of(0), UNCLEANED);
     commitDistinctKeys();
     flipBaseOffset(0, 4, 2);
     assertShardIsUnavailable();
@@ -121,46 +67,11 @@ abstract class ReplicatedTopicCases {
 
   @Test
   void readsHiddenBatchFromSecondFollowerIfFirstIsCorrupt() throws Exception {
-    topic = fixture.useNewTopic(List.of(0, 1, 2), UNCLEANED);
+    useNewTopic(List.of(0, 1, 2), UNCLEANED);
     List<String> expectedEntries = commitDistinctKeys();
     flipBaseOffset(0, 4, 2);
     LogDirectory.flipBit(getFiles(1, 0).getFile(4), "key-4");
     assertThat(readShard().entries).isEqualTo(expectedEntries);
-  }
-
-  @Test
-  void readsHiddenBatchFromSecondFollowerIfFirstIsStopped() throws Exception {
-    topic = fixture.useNewTopic(List.of(0, 1, 2), UNCLEANED);
-    List<String> expectedEntries = commitDistinctKeys();
-    flipBaseOffset(0, 4, 2);
-    try (SourceReader reader = openReader(Map.of("request.timeout.ms", "500"))) {
-      cluster.signalBroker(1, "STOP");
-      assertThat(sink.readToHead(reader, 0).entries).isEqualTo(expectedEntries);
-    } finally {
-      cluster.signalBroker(1, "CONT");
-    }
-  }
-
-  @Test
-  void waitsForOnlyFollowerUntilItLeavesInSyncSet() throws Exception {
-    useCleanedTopic(List.of(0, 2));
-    sendRecord(producer, 0, "deleted", null);
-    waitForRemoval(0, "deleted");
-    try (SourceReader reader = openReader(Map.of("request.timeout.ms", "500"))) {
-      cluster.killBroker(2);
-      sink.readUntil(
-          reader,
-          () ->
-              sink.getShard(0).head >= 0
-                  || String.valueOf(sink.getShard(0).unavailableDetail)
-                      .contains("in-sync broker 2"));
-      if (sink.getShard(0).head >= 0) {
-        assertThat(describeFirstShard().isr()).hasSize(1);
-      }
-      assertThat(sink.readToHead(reader, 0).entries).containsOnly("padding=" + DOCUMENT);
-    } finally {
-      cluster.startBroker(2);
-    }
   }
 
   @Test
@@ -194,7 +105,7 @@ abstract class ReplicatedTopicCases {
 
   @Test
   void restartsRebuildAfterOutageLongerThanTombstoneRetention() throws Exception {
-    topic = fixture.useNewTopic(List.of(0), CLEANED);
+    useNewTopic(List.of(0), CLEANED);
     sendRecord(producer, 0, "deleted", DOCUMENT);
     sendRecord(producer, 0, "damaged-key", DOCUMENT);
     LogDirectory.flipBit(getFiles(0, 0).getFile(0), "damaged-key");
@@ -212,7 +123,7 @@ abstract class ReplicatedTopicCases {
 
   @Test
   void stopsOnlyTheShardWhoseSegmentEndsWithNegativeOffset() throws Exception {
-    topic = fixture.useNewTopic(List.of(0, 2), UNCLEANED);
+    useNewTopic(List.of(0, 2), UNCLEANED);
     List<String> expectedEntries = commitDistinctKeys();
     sendRecord(producer, 1, "a", DOCUMENT);
     Path segment = getFiles(0, 0).getFile(0);
@@ -229,7 +140,7 @@ abstract class ReplicatedTopicCases {
   @ParameterizedTest
   @CsvSource({"1", "2"})
   void deliversTransactionThatFollowsHiddenAbortMarker(int replicaCount) throws Exception {
-    topic = fixture.useNewTopic(List.of(0, 2).subList(0, replicaCount), UNCLEANED);
+    useNewTopic(List.of(0, 2).subList(0, replicaCount), UNCLEANED);
     try (var transactions = cluster.createProducer(Map.of("transactional.id", topic))) {
       transactions.initTransactions();
       transactions.beginTransaction();
@@ -315,7 +226,7 @@ abstract class ReplicatedTopicCases {
 
   @Test
   void claimsNoCompactionFromPolicyAlone() throws Exception {
-    topic = fixture.useNewTopic(List.of(0, 2), UNCLEANED);
+    useNewTopic(List.of(0, 2), UNCLEANED);
     for (int index = 0; index < 6; index++) {
       sendRecord(producer, 0, "overwritten", DOCUMENT);
     }
@@ -327,14 +238,14 @@ abstract class ReplicatedTopicCases {
 
   @Test
   void expectsCompactionOfOldTimestampsDespiteMinimumLag() throws Exception {
-    topic = fixture.useNewTopic(List.of(0), UNCLEANED);
+    useNewTopic(List.of(0), UNCLEANED);
     readShard();
     assertThat(sink.getCompactionAge()).isZero();
   }
 
   @Test
   void statesFirstPositionOfTopicThatWasTrimmedBeforeItBecameCompacted() throws Exception {
-    topic = fixture.useNewTopic(List.of(0), Map.of());
+    useNewTopic(List.of(0), Map.of());
     commitDistinctKeys();
     var firstOffsets = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(3));
     admin.deleteRecords(firstOffsets).all().get();
@@ -349,125 +260,6 @@ abstract class ReplicatedTopicCases {
     await().atMost(TIMEOUT).until(() -> readShard().compactedPosition != Positions.NONE);
 
     assertThat(sink.getShard(0).firstPosition).isEqualTo(3);
-  }
-
-  /** The other partition's segment has the same offsets and leader epoch. */
-  @Test
-  void beginsNewHistoryWhenBrokerReturnsWithOtherRecords() throws Exception {
-    topic = fixture.useNewTopic(List.of(1), Map.of());
-    sendRecord(producer, 0, "a", DOCUMENT);
-    sendRecord(producer, 1, "b", DOCUMENT);
-    ResumePoint point;
-    try (SourceReader reader = openReader(Map.of())) {
-      point = sink.readToHead(reader, 0).getResumePoint();
-      cluster.killBroker(1);
-      Files.copy(getFiles(0, 1).getFile(0), getFiles(1, 0).getFile(0), REPLACE_EXISTING);
-      cluster.startBroker(1);
-      assertThat(sink.readToHead(reader, 0).entries).containsExactly("b=" + DOCUMENT);
-    }
-    try (SourceReader reader =
-        fixture.getSource().openReader("resumed", Set.of(0), Map.of(0, point))) {
-      ShardState shard = new RecordingSourceSink().readToHead(reader, 0);
-      assertThat(shard.entries).containsExactly("b=" + DOCUMENT);
-      assertThat(shard.historyId).isNotEqualTo(point.historyId());
-    }
-  }
-
-  /** Broker 1 keeps answering as the leader, so broker 2's files show the election. */
-  @Test
-  void leavesLeaderThatHasLostController() throws Exception {
-    topic = fixture.useNewTopic(List.of(1, 2), Map.of());
-    sendRecord(producer, 0, "a", DOCUMENT);
-    String newLeader = Splitter.on(',').splitToList(cluster.getBootstrapServers()).get(2);
-    try (SourceReader reader = openReader(Map.of())) {
-      ShardState shard = sink.readToHead(reader, 0);
-
-      try (var _ = cluster.getControllerProxy().stallRequests()) {
-        sink.readUntil(reader, () -> shard.unavailableDetail != null);
-        assertThat(shard.unavailableDetail).contains("controller quorum");
-        Path epochFile = getFiles(2, 0).getFile(0).resolveSibling("leader-epoch-checkpoint");
-        await().atMost(TIMEOUT).until(() -> Files.readAllLines(epochFile).contains("1 1"));
-        try (var newProducer =
-            new KafkaProducer<>(
-                Map.<String, Object>of("bootstrap.servers", newLeader),
-                new StringSerializer(),
-                new StringSerializer())) {
-          sendRecord(newProducer, 0, "b", DOCUMENT);
-        }
-
-        assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
-        assertThat(shard.entries).containsExactly("a=" + DOCUMENT, "b=" + DOCUMENT);
-      }
-    }
-  }
-
-  private TopicPartitionInfo describeFirstShard() throws Exception {
-    return admin
-        .describeTopics(List.of(topic))
-        .allTopicNames()
-        .get()
-        .get(topic)
-        .partitions()
-        .getFirst();
-  }
-
-  private void useCleanedTopic(List<Integer> replicas) throws Exception {
-    topic = fixture.useNewTopic(replicas, CLEANED);
-    // A marker has the broker's time, and a segment rolls only at a higher timestamp.
-    timestamp = System.currentTimeMillis() + Duration.ofMinutes(10).toMillis();
-    timestampStep = 10;
-  }
-
-  private List<String> commitDistinctKeys() throws Exception {
-    List<String> entries = new ArrayList<>();
-    for (int index = 0; index < 8; index++) {
-      sendRecord(producer, 0, "key-" + index, DOCUMENT);
-      entries.add("key-" + index + "=" + DOCUMENT);
-    }
-    return entries;
-  }
-
-  private long sendRecord(
-      KafkaProducer<String, String> sender, int shard, String key, String document)
-      throws Exception {
-    timestamp += timestampStep;
-    return sender.send(new ProducerRecord<>(topic, shard, timestamp, key, document)).get().offset();
-  }
-
-  /** Rolls segments until broker 0 has no record or tombstone of {@code key}. */
-  private void waitForRemoval(int shard, String key) {
-    SegmentFiles files = getFiles(0, shard);
-    await()
-        .atMost(TIMEOUT)
-        .ignoreExceptionsInstanceOf(IOException.class)
-        .until(
-            () -> {
-              sendRecord(producer, shard, "padding", DOCUMENT);
-              var baseOffsets = files.listBaseOffsets();
-              for (long baseOffset : baseOffsets) {
-                if (Files.readString(files.getFile(baseOffset), StandardCharsets.ISO_8859_1)
-                    .contains(key)) {
-                  return false;
-                }
-              }
-              // The first segment is absent while the cleaner replaces it.
-              return baseOffsets.contains(0L);
-            });
-  }
-
-  private void flipBaseOffset(int brokerId, long segmentOffset, int bitIndex) throws IOException {
-    LogDirectory.flipBit(
-        getFiles(brokerId, 0).getFile(segmentOffset),
-        Long.BYTES - 1 - bitIndex / Byte.SIZE,
-        bitIndex % Byte.SIZE);
-  }
-
-  private SegmentFiles getFiles(int brokerId, int shard) {
-    return new SegmentFiles(cluster.getFirstSegment(brokerId, topic, shard).getParent());
-  }
-
-  private SourceReader openReader(Map<String, String> properties) throws IOException {
-    return fixture.configureSource(properties).openReader("reader", Set.of(0, 1), Map.of());
   }
 
   private void assertShardIsUnavailable() throws IOException {

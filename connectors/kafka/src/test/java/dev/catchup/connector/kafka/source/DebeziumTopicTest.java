@@ -4,12 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.catchup.connector.contract.MapOptions;
-import dev.catchup.connector.contract.RecordingSourceSink;
 import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
-import dev.catchup.connector.kafka.KafkaSourceConnector;
 import dev.catchup.connector.kafka.LogDirectory;
-import dev.catchup.connector.kafka.TestCluster;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.Source;
 import dev.catchup.spi.Source.ResumePoint;
@@ -22,49 +18,30 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Change events that depend on other records, on the brokers of {@link KafkaSourceTest}. */
-abstract class DebeziumTopicCases {
+/** Change events that depend on other records. */
+@Execution(ExecutionMode.CONCURRENT)
+class DebeziumTopicTest extends TopicTestBase {
   private static final String PLACEHOLDER = "__debezium_unavailable_value";
 
-  private final KafkaSourceTest fixture;
-  private final TestCluster cluster;
-  private final Admin admin;
-  private final RecordingSourceSink sink = new RecordingSourceSink();
-  private final KafkaProducer<String, String> producer;
-  private String topic;
+  private KafkaProducer<String, String> producer;
   private Source source;
-
-  DebeziumTopicCases(KafkaSourceTest fixture, TestCluster cluster, Admin admin) {
-    this.fixture = fixture;
-    this.cluster = cluster;
-    this.admin = admin;
-    producer = cluster.createProducer(Map.of("linger.ms", "0"));
-  }
 
   @BeforeEach
   void createTopic() throws Exception {
-    topic = fixture.useNewTopic(List.of(0), Map.of());
-    Map<String, Object> options =
-        Map.of(
-            "bootstrap_servers",
-            cluster.getBootstrapServers(),
-            "topic",
-            topic,
-            "format",
-            "debezium");
-    source = new KafkaSourceConnector().configure(new MapOptions(options));
+    useNewTopic(List.of(0), Map.of());
+    source = getTopic().configureSource(Map.of("format", "debezium"));
+    producer = cluster.createProducer(Map.of("linger.ms", "0"));
   }
 
   @AfterEach
@@ -110,7 +87,7 @@ abstract class DebeziumTopicCases {
   void makesOnlyTheKeyUndecodableWhoseValueWasTrimmed() throws Exception {
     sendUpdate(1, "a", "trimmed");
     sendUpdate(2, "a", "retained");
-    trimPartition(0, 1);
+    getTopic().trimPartition(0, 1);
     sendUpdate(1, "a", PLACEHOLDER);
     sendUpdate(2, "a", PLACEHOLDER);
     assertThat(readShards(Map.of()).entries).endsWith("1=", "2=" + formatRow("a", "retained"));
@@ -142,7 +119,7 @@ abstract class DebeziumTopicCases {
       sendInsert(0, 3, 30);
       sendInsert(0, 4, 40);
       sink.readToHead(reader, 0);
-      trimPartition(0, startOffset);
+      getTopic().trimPartition(0, startOffset);
       sendTruncation(1, 20);
 
       ShardState shard = sink.readToHead(reader, 0);
@@ -230,17 +207,9 @@ abstract class DebeziumTopicCases {
     sendEvent(0, "{\"id\":1}", row.formatted(addedField, "{'a':2,'b':5}").replace('\'', '"'));
     String expectedEntry = readShards(Map.of()).entries.getLast();
     assertThat(expectedEntry).contains("{\"b\":5}");
-    trimPartition(0, 1);
+    getTopic().trimPartition(0, 1);
 
     assertThat(readShards(Map.of()).entries).containsExactly(expectedEntry);
-  }
-
-  private void trimPartition(int partition, long startOffset) throws Exception {
-    admin
-        .deleteRecords(
-            Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(startOffset)))
-        .all()
-        .get();
   }
 
   private Map<Integer, ResumePoint> listResumePoints() {
