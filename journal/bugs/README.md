@@ -313,11 +313,11 @@
 | [K3](K3.md) | A | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [K4](K4.md) | A | fixed | UnclaimedCopyTest.callsASkipOverdueThatNoLaterWritePasses, ExplainTest.explainsNoLostRecordAsLateWithANewGapTable |
 | [K5](K5.md) | A | fixed | UnclaimedCopyTest.callsASkipOverdueThatNoLaterWritePasses |
-| [K6](K6.md) | A | impossible to fix | UnloggedChangeTest.reflectsATrailingWriteWithoutWalBeforeItsFlush |
+| [K6](K6.md) | A | impossible to fix within 60 s; `UNKNOWN` once the writer's statistics show the write | UnloggedChangeTest.failsOnceStatisticsShowATrailingWriteWithoutWal, UnloggedChangeTest.reflectsATrailingWriteWithoutWalAfterItsFlush |
 | [K7](K7.md) | A | fixed | RecoveryTest.readsWalBehindDamageThatResemblesItsEnd |
 | [K8](K8.md) | A | fixed | KafkaLogFilesTest.reportsFlippedBitInOverwrittenRecord, KafkaLogFilesTest.reportsLostBatchWithoutLiveRecordUntilRepair |
-| [K9](K9.md) | A | open, fixed for Kafka, RocksDB and Lucene; no query reads a PostgreSQL page behind `shared_buffers` | ScrubCoverageTest.findsDamagedFileWhosePageIsCached, KafkaLogFilesTest.findsDamageInEitherDiskOrCache, PageCacheTest.omitsEntriesThatAreDamagedOnEitherSide, ScrubberTest.requestsReopenOfFileThatDiffersOnlyInPageCache |
-| [K10](K10.md) | A | open, fixed for OpenSearch multi-fields, nested fields and over 1,000 fields; a query per value was tried and is 80 times too costly | MappingTest.findsTextWhoseTermsAnEarlierAnalyzerHasWritten, ScrubCoverageTest.findsRowThatAnIndexLacks |
+| [K9](K9.md) | A | fixed | ScrubCoverageTest.findsDamagedFileWhosePageIsCached, KafkaLogFilesTest.findsDamageInEitherDiskOrCache, PageCacheTest.omitsEntriesThatAreDamagedOnEitherSide, ScrubberTest.requestsReopenOfFileThatDiffersOnlyInPageCache |
+| [K10](K10.md) | A | open, fixed for PostgreSQL, and for OpenSearch multi-fields, nested fields and over 1,000 fields; a query per value was tried and is 80 times too costly | MappingTest.findsTextWhoseTermsAnEarlierAnalyzerHasWritten, ScrubCoverageTest.findsRowThatAnIndexLacks |
 | [K11](postgresql-2.md) | A | fixed | ServerEventVerdictTest.reportsFailingSourceScrubAndStillFindsLoss |
 | [K12](K12.md) | A | not a bug | none |
 | [K13](K13.md) | A | fixed | EvidenceClockTest.addsEachSuspensionToTheAgeOfEarlierEvidenceOnly |
@@ -402,7 +402,7 @@
 | [K88](K88.md) | E | not a bug | KafkaSourceTest.stopsAtBatchWithFlippedBaseOffset |
 | [K89](K89.md) | E | not a bug | DebeziumTopicCases.failsEveryShardAfterTruncationWithoutLsn |
 | [K90](K90.md) | E | not a bug | ReportedSinkCases.namesColumnThatVolatileDefaultFilled |
-| [K91](K91.md) | E | not a bug | ScrubScheduleTest.advisesHigherRateOnlyIfLimitDelaysScrub |
+| [K91](K91.md) | E | fixed | SourceScrubScheduleTest.derivesPeriodThatTheBudgetKeeps, ScrubScheduleTest.advisesHigherRateOnlyIfLimitDelaysScrub |
 | [K92](K45.md) | E | open, the scrub now makes up for a scan of up to 44 s; the scan still blocks the store's rounds | ScrubTest.rereadsOnlyTheEntriesNearADamagedBlock |
 | [K93](K93.md) | E | not a bug | WriterSettingsTest.refusesAnotherComparator, WriterSettingsTest.refusesPlainTables, RocksDbConnectorTest.refusesBlobFiles |
 | [K94](K94.md) | E | open, no fix tried in code, because auditing such a shard could close true findings | DamagedSegmentTest.auditsOtherSegmentsDespiteUnattributedDamage |
@@ -441,3 +441,7 @@
 | [clock-1](clock-1.md) | E | fixed | VerdictTest.keepsDateOfEvidenceWhenAgentsClockStepsForward; for a monitor's clock only `node-faults.yaml` |
 | [operations-8](operations-8.md) | C | fixed | RepairScriptTest.resendsToastValues |
 | [scale-1](scale-1.md) | C | open, measured; the cause is not known, and no fix was tried | `ledgerfield.yaml`; no expected failure, since it depends on CPU and disk time |
+| [assumptions-1](assumptions-1.md) | A | fixed | ReplacedStoreTest.reflectsLostWalOfWriterThatReusesItsManifest |
+| [monitor-r3-1](monitor-r3-1.md) | A | fixed | OperatorRequestTest.identifiesARepeatedNoteOnlyByItsIdempotencyKey, WebUiScreensTest.storesEqualNotesAndRepeatsAnUnconfirmedOneOnce, FindingCommandsTest.saysThatAnUnconfirmedNoteMayBeStored |
+| [stress-2](stress-2.md) | A | fixed | ReplacedStoreTest.reflectsSiblingWithOneOtherValue |
+| [stress-7](stress-7.md) | C | fixed | HotKeyTest.confirmsAKeyThatAlternatesBetweenOldVersions, HotKeyTest.confirmsNoKeyThatTrailsAReplayAfterARewind |
