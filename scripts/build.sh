@@ -46,7 +46,7 @@ build_modules() {
   # Dated before the build, so that a source edited during the build causes another one.
   touch .cache/build.start
   # An incremental build would keep the output of deleted resources and protobuf messages.
-  if ! ./mvnw --batch-mode --no-transfer-progress --threads 1C -DskipTests --also-make \
+  if ! ./mvnw --batch-mode --no-transfer-progress --threads 1C -DskipTests -DskipITs --also-make \
     --projects "$(IFS=,; echo "$*")" clean "$goal" >"$LOG_FILE" 2>&1 </dev/null; then
     grep -v -E '^\[(INFO\]|ERROR\] *$)' "$LOG_FILE" | tail -n 30 >&2
     echo "catchup: the build failed; the full log is $PWD/$LOG_FILE" >&2

@@ -28,7 +28,7 @@ SEVERITIES = {
 
 def list_finds():
     """Yields the ID, severity, description and case names of each find."""
-    for finds_file in sorted(CASE_DIRECTORY.glob("*/FINDS.md")):
+    for finds_file in sorted((ROOT / "journal/finds").glob("*.md")):
         for section in re.split(r"\n###? ", finds_file.read_text()):
             if heading := re.match(r"([a-z]+-\d+):? (.*?)(?: \(([A-E])[^()]*\))?\n", section):
                 severity = heading[3] or re.search(r"Severity(?:, promises)?\W*([A-E])\b", section)[1]
@@ -74,12 +74,12 @@ def main():
         rows.append(f"| {link} | {severity} | {status} | {test} |\n")
         if not status.startswith(("fixed", "not a bug", "duplicate")):
             issues[severity].append(f"- {description[0].upper()}{description[1:]} ({bug_id}).\n")
-            failures += [f"{bug_id.split('-')[0]}\t{case}\t{bug_id}\n" for case in cases]
+            failures += [f"{case}\t{bug_id}\n" for case in cases]
     if unlisted_ids := entries.keys() - finds.keys():
         raise SystemExit(f"add a Severity line to the entries of these IDs: {sorted(unlisted_ids)}")
     (BUG_DIRECTORY / "README.md").write_text(
         "# Bugs\n\n`scripts/update-bug-index.py` writes this table from the entries here, `without-case.txt` and"
-        " `testing/fault-cases/*/FINDS.md`.\n\n| ID | Severity | Status | Test |\n|---|---|---|---|\n" + "".join(rows))
+        " `journal/finds`.\n\n| ID | Severity | Status | Test |\n|---|---|---|---|\n" + "".join(rows))
     (CASE_DIRECTORY / "expected-failures.tsv").write_text("".join(failures))
     (ROOT / "docs/known-issues.md").write_text(INTRODUCTION + "".join(
         f"\n## {SEVERITIES[severity]}\n\n" + "".join(lines) for severity, lines in issues.items() if lines))

@@ -4,6 +4,6 @@
 - Status: fixed
 - Test: ResumptionTest.keepsHistoriesAfterCrashBetweenCheckpointsOfPublicationSwitch
 
-Found by a model-run test on real processes. [Its report](../../testing/fault-cases/columns/FINDS.md) has the trigger, the effect and the cause.
+Found by a model-run test on real processes. [Its report](../finds/columns.md) has the trigger, the effect and the cause.
 
 **Fix.** If the tokens name two publications, the tables of the wider one wait, and hold the slot, while the others resume and repeat the switch.

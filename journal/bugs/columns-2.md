@@ -4,7 +4,7 @@
 - Status: fixed
 - Test: RewriteTest.confirmsNoRowOfSubscriberThatIsBehindBackfillOfRoundedColumn, ResumptionTest.givesPositionOnlyToColumnsWhoseValuesDdlMayHaveChanged
 
-Found by a model-run test on real processes. [Its report](../../testing/fault-cases/columns/FINDS.md) has the trigger, the effect and the cause.
+Found by a model-run test on real processes. [Its report](../finds/columns.md) has the trigger, the effect and the cause.
 
 **Fix.** A column whose new type modifier can round or pad its values counts as changed, like a dropped one: the views that read it are built again. The
 resume token has the columns' types.

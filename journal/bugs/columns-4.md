@@ -4,6 +4,6 @@
 - Status: fixed
 - Test: ResumptionTest.givesPositionOnlyToColumnsWhoseValuesDdlMayHaveChanged
 
-Found by a model-run test on real processes. [Its report](../../testing/fault-cases/columns/FINDS.md) has the trigger, the effect and the cause.
+Found by a model-run test on real processes. [Its report](../finds/columns.md) has the trigger, the effect and the cause.
 
 **Fix.** The resume token has the file nodes. Only a new file of the relation from which the initial values are read counts as a rewrite.

@@ -4,7 +4,7 @@
 - Status: open, no safe fix found
 - Test: MappingTest.matchesSourceDocumentThatHasShardField
 
-Found by a model-run test on real processes ([report](../../testing/fault-cases/copies/FINDS.md)). Every shard is `UNKNOWN` (`configuration_mismatch`).
+Found by a model-run test on real processes ([report](../finds/copies.md)). Every shard is `UNKNOWN` (`configuration_mismatch`).
 
 **Cause.** `DocumentParser.parseHit` removes the member from the copy's document only. The reader cannot tell whether the producer or the sink wrote it.
 

@@ -4,7 +4,7 @@
 - Status: fixed
 - Test: CrossShardDeletesTest.datesNoTruncationByTheRecordThatTakesItsPosition
 
-Found by a model-run test on real processes. [Its report](../../testing/fault-cases/engines/FINDS.md) has the trigger, the effect and the cause.
+Found by a model-run test on real processes. [Its report](../finds/engines.md) has the trigger, the effect and the cause.
 
 **Cause.** A truncation from another partition shares its position with the next record, and got that record's timestamp. Until that record, no
 watermark covered its deletes, so they counted as lag.

@@ -5,7 +5,7 @@
 - Test: CrossShardDeletesTest.ordersVersionsThatHaveLeftBothHistories, CrossShardDeletesTest.ordersVersionsThatExpiredUnobserved (expected to fail)
 - Failing cases: none
 
-Found by a model-run test on real processes. [Its report](../../testing/fault-cases/engines/FINDS.md) has the trigger, the effect and the cause.
+Found by a model-run test on real processes. [Its report](../finds/engines.md) has the trigger, the effect and the cause.
 
 **Cause.** Neither the history nor the log had the times of the two versions.
 

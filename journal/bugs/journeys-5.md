@@ -4,4 +4,4 @@
 - Status: open, no fix tried
 - Test: the fault case `skipped-run-with-hot-key` (expected to fail)
 
-Found by a model-run test on real processes. [Its report](../../testing/fault-cases/journeys/FINDS.md) has the trigger, the effect and the cause.
+Found by a model-run test on real processes. [Its report](../finds/journeys.md) has the trigger, the effect and the cause.

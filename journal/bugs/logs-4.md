@@ -4,7 +4,7 @@
 - Status: fixed
 - Test: CrossShardDeletesTest.keepsTheDeleteOfAVersionWhoseShardHasLaterWrites
 
-Found by a model-run test on real processes. [Its report](../../testing/fault-cases/logs/FINDS.md) has the trigger, the effect and the cause.
+Found by a model-run test on real processes. [Its report](../finds/logs.md) has the trigger, the effect and the cause.
 
 **Cause.** Every dropped entry had the time of the history's floor, which follows the trim in a partition with writes.
 

@@ -4,7 +4,7 @@
 - Status: fixed
 - Test: OrphanAdoptionTest.adoptsARangeFromALegacyBackupWhoseProjectionTheUpgradeRevised
 
-Found by a model-run test on real processes. [Its report](../../testing/fault-cases/migrations/FINDS.md) has the trigger, the effect and the cause.
+Found by a model-run test on real processes. [Its report](../finds/migrations.md) has the trigger, the effect and the cause.
 
 **Cause.** A gap table's backup of format 2 was ignored unless the projection's fingerprint was equal.
 

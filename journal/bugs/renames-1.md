@@ -4,7 +4,7 @@
 - Status: open, a fix was undone because it gave a false CAUGHT_UP
 - Test: PathTest.readsAbsentColumnAsNullOnlyBetweenTables (expected to fail)
 
-Found by a model-run test on real processes ([report](../../testing/fault-cases/renames/FINDS.md)). After a field was declared for an added column, the 70 rows without a later write were `corrupt`.
+Found by a model-run test on real processes ([report](../finds/renames.md)). After a field was declared for an added column, the 70 rows without a later write were `corrupt`.
 
 **Cause.** Their events lack the member. A field hashed that as absent, and the sink's NULL as null.
 
