@@ -13,6 +13,10 @@
   <artifactId>catchup-agent</artifactId>
   <description>Source and copy agents</description>
 
+  <properties>
+    <test.jit.level>4</test.jit.level>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.catchup</groupId>

@@ -19,14 +19,15 @@ CORE_COUNT = len(os.sched_getaffinity(0))
 SLOT_COUNT = max(4, CORE_COUNT * 5 // 4)
 # The slowest modules, slowest first, with their number of JVMs and of tests that each JVM runs at once.
 PARALLELISM = {
+    "testing/integration-tests": (6, 1),
     "connectors/postgresql": (8, 1),
     "connectors/kafka": (4, 1),
-    "testing/integration-tests": (4, 1),
     "monitor": (2, 3),
     "cli": (3, 1),
     "connectors/opensearch": (2, 1),
     "agent": (2, 1),
     "core": (2, 1),
+    "connectors/rocksdb": (1, 1),
     "testing/simulation": (1, 2),
 }
 
@@ -92,6 +93,7 @@ def create_integration_job(name: str, module: str, test_pattern: str) -> Job:
 def create_system_jobs() -> list[Job]:
     """Returns the jobs that run the packaged product, without limits on its timing."""
     return [
+        Job("fault cases", ["testing/fault-cases/run.py", "quick", f"--jobs={max(1, CORE_COUNT // 8)}"], 4),
         create_integration_job("end-to-end", "testing/testbed/end-to-end", "*IT"),
         create_integration_job("latency testbed", SCENARIO_MODULE, "*IT,!ScenarioIT"),
         *(Job(str(script.parent), [str(script), "--check"], 2) for script in sorted(Path("examples").glob("*/run.sh"))),

@@ -1,6 +1,6 @@
 # Bugs
 
-`scripts/update-bug-index.py` writes this table from the entries here, `without-case.txt` and `testing/fault-cases/*/FINDS.md`.
+`scripts/update-bug-index.py` writes this table from the entries here, `without-case.txt` and `journal/finds`.
 
 | ID | Severity | Status | Test |
 |---|---|---|---|
@@ -38,10 +38,10 @@
 | [clients-21](clients-21.md) | C | fixed | GapFloodTest.callsNoLostRowADuplicateWhenTheRowCountWraps |
 | [clients-22](clients-22.md) | E | fixed | ExplainTest.explainsAnyLegalKey |
 | [clients-23](clients-14.md) | E | fixed | RepairScriptTest.deletesOnlyDocumentsThatSourceLacks, FindingCommandsTest.exportsStoredIdOfRowWithoutKey |
-| [columns-1](columns-1.md) | C | open, no fix tried | the fault case `crash-during-publication-switch` (expected to fail) |
-| [columns-2](columns-2.md) | B | open, no fix tried | the fault case `rounded-backfilled-column` (expected to fail) |
+| [columns-1](columns-1.md) | C | fixed | ResumptionTest.keepsHistoriesAfterCrashBetweenCheckpointsOfPublicationSwitch |
+| [columns-2](columns-2.md) | B | fixed | RewriteTest.confirmsNoRowOfSubscriberThatIsBehindBackfillOfRoundedColumn, ResumptionTest.givesPositionOnlyToColumnsWhoseValuesDdlMayHaveChanged |
 | [columns-3](columns-3.md) | A | fixed | BackupCommandsTest.replacesNoArchive |
-| [columns-4](columns-4.md) | C | open, no fix tried | the fault case `column-with-new-partition` (expected to fail) |
+| [columns-4](columns-4.md) | C | fixed | ResumptionTest.givesPositionOnlyToColumnsWhoseValuesDdlMayHaveChanged |
 | [connectors-1](connectors-1.md) | A | fixed | HostSelectionTest.refusesFencedPrimaryWhileAnotherHostIsSilent |
 | [connectors-2](connectors-2.md) | B | fixed | ServerEventVerdictTest.reportsRowOfShardThatTheSourceLacks |
 | [connectors-3](connectors-3.md) | E | fixed | the fault case `restart-after-dropped-partition` |
@@ -68,7 +68,7 @@
 | [core-11](core-11.md) | D | fixed | GapFloodTest.placesAnOverflowWithoutPositionsInTheRetainedLog |
 | [core-12](core-12.md) | D | fixed | RetainedScopeTest.auditsANewProjectionFromWhereTheLogThenBegan |
 | [core-13](core-13.md) | C | fixed | LargeBackupTest.prefersItsFileToANewerBackup |
-| [core-14](core-14.md) | C | impossible to fix | fault case `held-record-only-overdue` |
+| [core-14](core-14.md) | C | impossible to fix; a limit in `docs/watermarks.md` | fault case `held-record-only-overdue` |
 | [core-15](core-3.md) | C | fixed | RepairProofTest.followsASecondSkippedWriteAndOutlastsAnOutdatedRepair |
 | [core-16](core-16.md) | E | fixed | ReloadTest.scrubsAtOnceAfterPeriodIsLowered |
 | [core-17](core-17.md) | E | fixed | ReloadTest.keepsHistoryWithinRaisedSizeLimit |
@@ -183,7 +183,7 @@
 | [operations-5](operations-5.md) | B | fixed | ReportedSinkCases.auditsRenamedColumnOnceFieldReadsBothNames |
 | [operations-6](recorded-5.md) | C | fixed | IdleShardTest.confirmsASecondLossAfterAMove, confirmsASecondLossAfterANewSnapshot, confirmsASecondLossAfterTheWatermarkFallsBelowTheSnapshot |
 | [operations-7](operations-7.md) | E | fixed | RepairScriptTest.replacesRowsWithGeneratedColumns |
-| [operator-1](operator-1.md) | A | fixed | MembershipTest.replacesTheOnlyMonitor |
+| [operator-1](operator-1.md) | A | fixed | MembershipTest.replacesTheOnlyMonitor, MembershipTest.startsNoSecondClusterWhileTheOldOneIsSilent, MembershipTest.firstInstallationNamesTheAgentsThatItWaitsFor, RecoveryRuleTest.startsANewClusterOnlyOnceAMajorityOfTheWitnessesKnowsNoOther |
 | [operator-2](operator-2.md) | A | fixed | StorageRepairTest.survivingLogPrevailsOverASecondRestore |
 | [operator-3](operator-3.md) | A | fixed | MembershipTest.diskFromBeforeTheGrowthWaitsForTheOtherMonitors |
 | [operator-4](operator-4.md) | A | fixed | StoredFormatTest.writesVersionsThatEarlierReleasesRefuse |
@@ -283,7 +283,7 @@
 | [slots-3](slots-3.md) | B | fixed | UnloggedChangesTest.recordsPositionOfAddedColumnWithUnknownEarlierValues |
 | [slots-4](slots-4.md) | E | fixed | RewriteTest.keepsHistoryThroughNewScaleOfColumnThatNoViewReads |
 | [slots-5](slots-5.md) | C | fixed | SlotCleanupTest.continuesHistoryWhenAddedTableNeedsAnotherPublication, ContinuousHistoryTest.writesRequestedCheckpointOfNewTokenAtSamePosition |
-| [slots-6](slots-6.md) | E | open, fixed unless every source agent is stopped during both statements, or crashes before the requested checkpoint ends | SlotCleanupTest.requestsCheckpointsUntilOneHasNewInitialValue, ContinuousHistoryTest.keepsHistoryThroughColumnAddedAndRewrittenWhileAgentsAreStopped (expected to fail) |
+| [slots-6](slots-6.md) | E | fixed, unless every source agent is stopped during both statements, which is a stated limit and gives `UNKNOWN` | SlotCleanupTest.requestsCheckpointsUntilOneHasNewInitialValue, ContinuousHistoryTest.answersUnknownForColumnAddedAndRewrittenWhileAgentsAreStopped |
 | [stores-1](stores-1.md) | A | fixed | HostSelectionTest.leavesFormerPrimaryAndNeverReturns |
 | [stores-2](stores-1.md) | A | fixed | HostSelectionTest.leavesFormerPrimaryAndNeverReturns |
 | [stores-3](stores-3.md) | B | fixed | HostSelectionTest.discardsSubscriptionWatermarkOfLostWal |
@@ -317,32 +317,32 @@
 | [K7](K7.md) | A | fixed | RecoveryTest.readsWalBehindDamageThatResemblesItsEnd |
 | [K8](K8.md) | A | fixed | KafkaLogFilesTest.reportsFlippedBitInOverwrittenRecord, KafkaLogFilesTest.reportsLostBatchWithoutLiveRecordUntilRepair |
 | [K9](K9.md) | A | fixed | ScrubCoverageTest.findsDamagedFileWhosePageIsCached, KafkaLogFilesTest.findsDamageInEitherDiskOrCache, PageCacheTest.omitsEntriesThatAreDamagedOnEitherSide, ScrubberTest.requestsReopenOfFileThatDiffersOnlyInPageCache |
-| [K10](K10.md) | A | open, fixed for PostgreSQL, and for OpenSearch multi-fields, nested fields and over 1,000 fields; a query per value was tried and is 80 times too costly | MappingTest.findsTextWhoseTermsAnEarlierAnalyzerHasWritten, ScrubCoverageTest.findsRowThatAnIndexLacks |
+| [K10](K10.md) | A | fixed | TermCheckTest.findsTextWhoseTermsAnEarlierAnalyzerHasWritten, ScrubCoverageTest.findsRowThatAnIndexLacks |
 | [K11](postgresql-2.md) | A | fixed | ServerEventVerdictTest.reportsFailingSourceScrubAndStillFindsLoss |
 | [K12](K12.md) | A | not a bug | none |
 | [K13](K13.md) | A | fixed | EvidenceClockTest.addsEachSuspensionToTheAgeOfEarlierEvidenceOnly |
 | [K14](core-1.md) | A | fixed | RetainedScopeTest.confirmsARecordThatReturnsAfterItsDeleteLeftTheHistory |
-| [K15](K15.md) | A | open, the record was not kept; not reproduced | none: no cause or trigger is known |
+| [K15](K15.md) | A | closed, not reproduced; the code that computed it has been replaced | SimulationTest.keepsEveryInvariant (`P1_VERIFIED_POSITION_IS_CORRECT`) |
 | [K16](K16.md) | A | fixed | OperatorRequestTest.confirmsNoNoteThatOneOldDiskCouldLose, UnwitnessedEntryTest.opensAFindingOnlyIfEveryMonitorKnowsOfIt, RecoveryRuleTest.trustsNoWitnessWhoMissedAnEntryThatWasAnnouncedToTheMonitors |
 | [K17](K17.md) | A | open, impossible only if the agents lose their disks too; copies on the agents were not tried | TotalLossTest.keepsANoteWithoutABackup |
 | [K18](operator-4.md) | A | fixed | StoredFormatTest.writesVersionsThatEarlierReleasesRefuse |
 | [K19](K19.md) | A | fixed | FindingRuleTest.passesTheNotesToAllOfSeveralHundredHeirs |
 | [K20](K2.md) | B | fixed | AmbiguousLagTest.takesAKeyForUndecidableWhoseSupersededTombstoneWasRemoved |
-| [K21](K21.md) | B | open, no fix found that keeps prompt findings for ordinary damage | IndistinguishableHistoriesTest.confirmsNoReplayOfAVersionFromBeforeTheHistory (expected to fail) |
-| [K22](K22.md) | B | impossible to fix | UnclaimedCopyTest.infersNoProgressFromTheRepairOfDamagedRecords; SimulationTest.infersNoWatermarkAheadOfWorkers and infersNoWatermarkFromBacklogThatIsCopiedByHand (expected to fail) |
+| [K21](K21.md) | B | impossible to fix without stored positions; fixed with them | CopyWithoutWatermarkTest.namesStalledReplayFromBeforeTheHistoryAsOverdue; IndistinguishableHistoriesTest.confirmsNoReplayOfAVersionFromBeforeTheHistory (expected to fail) |
+| [K22](K22.md) | B | impossible to fix while the applier writes nothing; fixed once it does | CopyWithoutWatermarkTest.retractsWatermarkThatABackfillByHandHasMovedAheadOfTheApplier; UnclaimedCopyTest.infersNoProgressFromTheRepairOfDamagedRecords; SimulationTest.countsAnInferredWatermarkThatIsAheadOfTheApplier; InferenceLimitTest (expected to fail) |
 | [K23](K23.md) | B | open, the search by timestamp no longer gives up, but a batch without a follower or a new timestamp stays hidden | ReplicatedTopicCases.findsHiddenBatchWithoutFollowerOrNewTimestamp, ReplicatedTopicCases.findsHiddenBatchAfterClockStep |
 | [K24](K24.md) | B | open, fixed only if one source agent follows both partitions | CrossShardDeletesTest.keepsTheDeleteOfAVersionThatAnotherAgentFollows, CrossShardDeletesTest.keepsOnlyTheDeleteOfAnEarlierLiveVersion |
 | [K25](K25.md) | B | open, impossible only if no agent saw the order of the writes; within `KeyHolder.TOLERANCE_MILLIS` that order is unused, and no fix was tried | ProducerClockTest.overwritesEarlierVersionDespiteSlowProducerClock (expected to fail) |
 | [K26](K26.md) | B | fixed | RocksDbConnectorTest.takesNoStoredPositionAsProofOfEarlierWrites |
 | [K27](K27.md) | B | impossible to fix | IndistinguishableHistoriesTest.confirmsNoEntryThatAWorkerStillHolds (expected to fail) |
-| [K28](K28.md) | B | impossible to fix | IndistinguishableHistoriesTest.confirmsNoLateVersionOfARowThatChangedBackBeforeTheSnapshot (expected to fail) |
+| [K28](K28.md) | B | impossible to fix; it is the sixth exception | IndistinguishableHistoriesTest.confirmsNoLateVersionOfARowThatChangedBackBeforeTheSnapshot (expected to fail) |
 | [K29](K29.md) | B | open, impossible only for a shard that was never idle; remembering repeated `watermark_ahead_of_source` was not tried | IndistinguishableHistoriesTest.confirmsNoEntryAtAnUndeclaredNextToReadCursor (expected to fail) |
 | [K30](K30.md) | B | fixed | UnnoticedTruncationTest.takesNewEntriesBelowTheOldWatermarkForLag |
 | [K31](K31.md) | B | fixed | RefreshTest.claimsNoUnlistedWriteThatFollowsRefreshWithinOneRound |
 | [K32](K32.md) | B | not a bug | none |
 | [K33](K33.md) | B | open, fixed for a Kafka batch that another replica serves; the rest for Lucene is impossible to fix | DamagedSegmentTest.namesNoDocumentByTheFooterChecksumAlone, KafkaLogFilesTest.namesNoIntactRecordWithoutAnotherReplica, KafkaPipelineTest.namesNoIntactRecordWhenSeveralFlipsImitateOne |
 | [K34](K34.md) | B | impossible to fix | FindingPlannerTest.isNotMissingForAFindingThatOnlyLagOpened |
-| [K35](K35.md) | C | open, fixed unless the history lacks a version that the new content may be | SimulationTest.keepsEveryInvariantForEarlierFailures; SimulationTest.keepsAgeOfGapWhoseContentChangesAtRewind (expected to fail) |
+| [K35](K35.md) | C | fixed | HiddenVersionTest.confirmsInTimeAGapWhoseContentChangesDuringAHole; SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [K36](K36.md) | C | open, two causes fixed; removals beyond half of the key limit are still forgotten | UnclaimedCopyTest.confirmsALossFromABackupWithFewerRoundsThanTheNewTable, VerdictTest.asksForAllReportsAgainIfItDroppedOneBeforeTheAssignment, SimulationTest.reportsRemovalsBeyondTheKeyLimit (expected to fail) |
 | [K37](K37.md) | C | impossible to fix | IndistinguishableHistoriesTest.confirmsALossAfterEveryGapTableWasLost (expected to fail) |
 | [K38](K38.md) | C | open, the pause is `UNKNOWN`; ending it needs the protocol and checkpoints of 6105ff6 | ProtocolVersionTest.auditsWithANodeOfTheFirstRelease |
@@ -351,7 +351,7 @@
 | [K41](K41.md) | C | open, the record was not kept; not reproduced | none: no cause or trigger is known |
 | [K42](K42.md) | C | open, seen again; no fix tried | `floods.yaml` on one core; no expected failure, since it depends on CPU time |
 | [K43](K43.md) | C | open, not rerun on one core; no fix tried | `network-faults.yaml` and `bit-flips.yaml` on one core; no expected failure, since it depends on CPU time |
-| [K44](K44.md) | C | open, a test shows the likely cause; no fix was built | SynchronizationTest.datesNoEntryBeforeItsCommitByASlowBroker (expected to fail) |
+| [K44](K44.md) | C | fixed | LaggingCopyTest.blamesNoDelayOfSlowSourceOnTheCopy |
 | [K45](K45.md) | C | open, the scrub now makes up for a scan of up to 44 s; the scan still blocks the store's rounds | ScrubTest.rereadsOnlyTheEntriesNearADamagedBlock |
 | [K46](K46.md) | C | not a bug | ScrubScheduleTest.advisesLongerPeriodIfStoreIsTooSlow |
 | [K47](K47.md) | C | impossible to fix | IndistinguishableHistoriesTest.confirmsASkipInAnIdleStoreThatMayHideWrites (expected to fail) |
@@ -359,18 +359,18 @@
 | [K49](core-13.md) | C | fixed | LargeBackupTest.prefersItsFileToANewerBackup |
 | [K50](K50.md) | C | impossible to fix | IndistinguishableHistoriesTest.confirmsDamageInACopyThatIsBehindTheSnapshot (expected to fail) |
 | [K51](K51.md) | C | open, not reproduced; no fix tried | generated scenario 113 on busy cores; no expected failure, since it depends on CPU time |
-| [K52](K52.md) | C | open, two fixes were considered; none was built | SourceShardCodecTest.addsDowntimeToCommitAgesAlthoughWallClockSteppedBack (expected to fail) |
+| [K52](K52.md) | C | fixed | LaggingCopyTest.callsNoStoppedCopyCaughtUpAfterClockStepsBackDuringDowntime; SourceShardCodecTest.boundsCommitAgesByMonotonicClockIfWallClockSteppedBack |
 | [K53](K53.md) | C | fixed | TtlTest.callsWrongContentOfAnExpiredRecordCorruptWhileItsHistoryIsKept |
-| [K54](K54.md) | D | impossible to fix once every monitor has stopped; fixed while one keeps running | TotalLossTest.keepsItsLogIfOutrankingDisksReturnOnAMajority, RecoveryRuleTest.suspectsALossIfAStartingLogOutranksTheLeader, RecoveryRuleTest.keepsTheLaterLogWithTheLowerTermAfterARestartOfEveryNode |
+| [K54](K54.md) | D | impossible to fix once every monitor has stopped and the witnesses have lost their disks too; fixed otherwise | TotalLossTest.keepsItsLogIfDisksWithAFutureTermReturnAfterARestartOfEveryNode, TotalLossTest.keepsItsLogIfOutrankingDisksReturnOnAMajority, RecoveryRuleTest.suspectsALossIfAStartingLogOutranksTheLeader, RecoveryRuleTest.keepsTheLaterLogWithTheLowerTermAfterARestartOfEveryNode |
 | [K55](operator-7.md) | D | fixed | StorageRepairTest.appendsAgainAfterTheEndOfAFileIsDamaged |
 | [K56](K56.md) | D | fixed | DeadConnectionTest.electsALeaderAfterTheConnectionsOfBothVotersWentSilent |
 | [K57](K57.md) | D | fixed | FatalErrorHandlerTest.stopsAProcessWhoseHeapStaysExhausted |
 | [takeover-1](takeover-1.md) | A | fixed | CompactedLogTest.keepsRemovedTombstoneUndecidableAcrossFailover |
 | [logs-5](logs-5.md) | B | fixed | SharedPositionTest.confirmsNoPendingInsertOfTruncatedKeyUnderStoredWatermark |
 | [K58](K58.md) | D | fixed | KeyIndexTest.freesReplacedNamesWithoutGarbageCollection |
-| [K59](K59.md) | D | open, no fix is known with the documented privileges | ServerSafetyTest.keepsSharedBuffersWhileReadingToastValues |
+| [K59](K59.md) | D | not a bug: a stated limit, of which `check-config --sample` warns | ServerSafetyTest.warnsOfToastValuesThatEvictSharedBuffers |
 | [K60](postgresql-9.md) | D | fixed | SlotCleanupTest.dropsOwnSlotOfFormerTableNameButNotThatOfAnotherCluster |
-| [K61](K61.md) | D | open, no fix tried | PacedReadTest.keepsTheBudgetWhileTheSlotRetainsWal |
+| [K61](K61.md) | D | fixed for the WAL of other tables; the table's own changes are a stated limit | PacedReadTest.keepsTheBudgetWhileTheServerWritesMoreWalThanTheSlotMayRetain |
 | [K62](K62.md) | D | open, fixed for a throttled RocksDB reader; a stopped process can close nothing | MergedSegmentTest.holdsNoDeletedFileBetweenReads |
 | [K63](K63.md) | D | fixed | HistoryTrimmerTest.releasesHistoryOfSilentCopyOnlyAfterSizeLimitHasPassedIt |
 | [K64](K64.md) | D | fixed | CertificateValidityTest.refusesARemovedMonitorOnItsOpenConnection |
@@ -389,7 +389,7 @@
 | [K75](K73.md) | E | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [K76](K76.md) | E | open, seen again; no fix tried | ScenarioIT on an overloaded machine; no expected failure, since it depends on CPU time |
 | [K77](K77.md) | E | fixed | AmbiguousLagTest.takesAKeyForUndecidableWhoseSupersededTombstoneWasRemoved |
-| [K78](K78.md) | E | open, the race in SourceSnapshotTest is fixed; the failure of ConcurrentWriterTest did not recur | SourceSnapshotTest.keepsKindsAndPositionsOfFindings; no expected failure, since no trigger is known |
+| [K78](K78.md) | E | fixed | SourceSnapshotTest.keepsKindsAndPositionsOfFindings, ConcurrentWriterTest.matchesTheOracleAcrossRotationsScansAndKills |
 | [K79](K79.md) | C | fixed | SourceSnapshotTest.keepsKindsAndPositionsOfUnconfirmedGaps, keepsKindsAndPositionsOfFindings |
 | [K80](K80.md) | E | open, shown by a test; no fix tried | CheckerTest.rejectsFindingOfIntactKeyAfterBitFlipInAnotherKey (expected to fail) |
 | [K81](K81.md) | E | open, shown by a test; no fix tried | CheckerTest.rejectsFindingOfWrongKind (expected to fail) |
@@ -407,7 +407,7 @@
 | [K93](K93.md) | E | not a bug | WriterSettingsTest.refusesAnotherComparator, WriterSettingsTest.refusesPlainTables, RocksDbConnectorTest.refusesBlobFiles |
 | [K94](K94.md) | E | open, no fix tried in code, because auditing such a shard could close true findings | DamagedSegmentTest.auditsOtherSegmentsDespiteUnattributedDamage |
 | [K95](K95.md) | E | impossible to fix | IndistinguishableHistoriesTest.callsTotalDamageAtTheInstallationCorrupt (expected to fail) |
-| [K96](K96.md) | E | open, no fix tried | PostgresSourceTest.completesToastValueThatWasReplacedAfterKeyUpdate |
+| [K96](K96.md) | E | fixed for a key update; the rest are stated limits | PostgresSourceTest.completesToastValueThatWasReplacedAfterKeyUpdate |
 | [K97](K97.md) | E | not a bug | RecoveryTest.withholdsTheViewShardsOfAnAbsentAgentWhenEveryDiskLostTheirFindings |
 | [K98](K98.md) | E | fixed | ServerEventVerdictTest.readsBytesThatAreNoUtf8 |
 | [K99](K99.md) | E | open, the record was not kept; not reproduced | none: the order of the faults is not known exactly |
@@ -431,17 +431,28 @@
 | [simulation-1](simulation-1.md) | A | fixed | GapOwnershipTest.keepsAKeyInItsListedGroupWhenANewerBackupArrivesLate |
 | [simulation-2](simulation-2.md) | C | fixed | HistoryTrimmerTest.keepsHistoryForCopyWithoutReportUntilSizeLimit |
 | [simulation-3](simulation-3.md) | C | fixed | RepairProofTest.takesARemovalAfterASnapshotForARepairOnlyIfTheRecordOutlastedIt, UnclaimedCopyTest.movesAFindingToTheEntryOfItsKeyInANewHistoryThatTheCopyIsBehind |
-| [snapshot-1](snapshot-1.md) | B | open, absent records are judged at the snapshot and present ones at the watermark | IdleShardTest.confirmsNoDeleteThatWasUndoneBelowTheSnapshot, IdleShardTest.confirmsACorruptRecordWithoutAPosition (both expected to fail) |
+| [snapshot-1](snapshot-1.md) | B | impossible to fix; it is the sixth exception | IdleShardTest.confirmsNoDeleteThatWasUndoneBelowTheSnapshot, IdleShardTest.confirmsACorruptRecordWithoutAPosition (both expected to fail) |
 | [simulation-4](simulation-4.md) | C | open, fixed only for an extra record that outlasts the snapshot (simulation-3) | SimulationTest.closesFindingOfKeyThatBothSidesDeletedBeforeSnapshot (expected to fail) |
-| [simulation-5](simulation-5.md) | C | open, the only fix found makes more positions inexact | SimulationTest.namesNoEntryThatUnseenVersionOverwrote (expected to fail) |
+| [simulation-5](simulation-5.md) | C | fixed | HiddenVersionTest.namesAnEntryBeforeAHoleOnlyIfItsContentIsStillDue; SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [simulation-6](simulation-6.md) | B | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures (seeds 729951, 789902, 790235) |
 | [simulation-7](simulation-7.md) | C | fixed | VerdictTest.listsKeysThatJoinAGroupFromAnOldDiskBeyondItsFinding |
-| [simulation-8](simulation-8.md) | E | open, no fix tried | SimulationTest.keepsLastRiseThroughRestart (expected to fail) |
+| [simulation-8](simulation-8.md) | E | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [simulation-9](simulation-9.md) | C | open, no fix tried | SimulationTest.countsKeysOfRestoredGroupInNewHistory (expected to fail) |
 | [clock-1](clock-1.md) | E | fixed | VerdictTest.keepsDateOfEvidenceWhenAgentsClockStepsForward; for a monitor's clock only `node-faults.yaml` |
 | [operations-8](operations-8.md) | C | fixed | RepairScriptTest.resendsToastValues |
 | [scale-1](scale-1.md) | C | open, measured; the cause is not known, and no fix was tried | `ledgerfield.yaml`; no expected failure, since it depends on CPU and disk time |
 | [assumptions-1](assumptions-1.md) | A | fixed | ReplacedStoreTest.reflectsLostWalOfWriterThatReusesItsManifest |
+| [assumptions-3](assumptions-3.md) | A | fixed | SnapshotTest.installsNoSnapshotWhileLogWritesAreQueued, RecoveryRuleTest.floorRefusesWhatTheLostDiskWouldHaveRefused |
+| [assumptions-4](assumptions-4.md) | B | fixed | RefreshTest.waitsForRefreshesIfTheServerRewritesNoEmptyRange |
+| [assumptions-6](assumptions-6.md) | C | fixed | ResumptionTest.tellsKnownAttachmentFromRepeatedOneWhateverItsTransactionId |
+| [core-r3-1](core-r3-1.md) | B | fixed | SharedPositionTest.measuresLagFromFirstOfTruncatedKeysThatAreInsertedAgain |
+| [engines-r3-1](engines-r3-1.md) | D | fixed | MappingTest.routesByTheParentOfAJoinField, MappingTest.routesByAnOptionalMemberThatTheMappingDoesNotList |
 | [monitor-r3-1](monitor-r3-1.md) | A | fixed | OperatorRequestTest.identifiesARepeatedNoteOnlyByItsIdempotencyKey, WebUiScreensTest.storesEqualNotesAndRepeatsAnUnconfirmedOneOnce, FindingCommandsTest.saysThatAnUnconfirmedNoteMayBeStored |
+| [monitor-r3-2](monitor-r3-2.md) | E | fixed | MembershipTest.addsAMonitorThatIsPausedAfterItsFirstEntries |
+| [monitor-r3-3](monitor-r3-3.md) | E | fixed | OutageTest, WebUiTest.keepsTheDurationOfADeadHostWhenItsAgentDiesAndTheMonitorRestarts |
+| [postgresql-r3-1](postgresql-r3-1.md) | A | fixed | HostSelectionTest.endsSessionWhenAnIdleFormerPrimaryReturns, HostSelectionTest.refusesPrimariesOfTwoSystemsButNotTwoAddressesOfOneServer |
+| [postgresql-r3-2](postgresql-r3-2.md) | B | fixed | WatermarkSourceTest.refusesSlotThatDebeziumReadsAlsoWhileItIsDisconnected |
 | [stress-2](stress-2.md) | A | fixed | ReplacedStoreTest.reflectsSiblingWithOneOtherValue |
 | [stress-7](stress-7.md) | C | fixed | HotKeyTest.confirmsAKeyThatAlternatesBetweenOldVersions, HotKeyTest.confirmsNoKeyThatTrailsAReplayAfterARewind |
+| [user-gaps-5](user-gaps-5.md) | E | fixed | RebuildTest.datesAnEmptyLogFromTheStartOfTheMonitor |
+| [user-gaps-6](user-gaps-6.md) | E | fixed | PostgresSourceTest.advisesKeyForTableWithFullIdentity |

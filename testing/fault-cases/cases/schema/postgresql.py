@@ -97,7 +97,7 @@ def check_crash_during_publication_switch(case, trigger="crash", agent_count=1, 
 
     def list_switched_checkpoints():
         """The pattern is the Base64 prefix of a resume token for the publication `wider`."""
-        return [path.name for path in checkpoint_paths if b":2:AAV3aWRl" in path.read_bytes()]
+        return [path.name for path in checkpoint_paths if b":3:CgV3aWRl" in path.read_bytes()]
     use_source_agents(case, agent_count)
     schema = f"{TITLE_TABLE};" + "".join(f"CREATE TABLE {name} (LIKE items INCLUDING ALL);" for name in tables[1:])
     case.source = Server(case, "source", f"{schema} {ROWS} {PUBLICATION}, {', '.join(tables[1:-1])};"
