@@ -98,7 +98,8 @@ class Cluster:
         url = (f"{'https' if self.tls_context else 'http'}://{self.monitor_entries[name]['http_address']}"
                f"{path if path.startswith('/') else '/api/v1/' + path}")
         request = urllib.request.Request(url, None if body is None else json.dumps(body).encode(),
-                                         {"Content-Type": "application/json", **self.headers})
+                                         {"Content-Type": "application/json", **self.headers,
+                                          **({"Idempotency-Key": "note"} if path.endswith("/ack") else {})})
         client = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(
             context=self.tls_context or ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)))
         try:

@@ -355,9 +355,10 @@ class Cluster:
         """Returns (HTTP status or None, parsed reply), and records both."""
         begin, code, reply = get_time(), None, None
         connection = http.client.HTTPConnection("127.0.0.1", self.http_ports[monitor], timeout=timeout)
+        headers = {"Content-Type": "application/json", **({"Idempotency-Key": "note"} if path.endswith("/ack") else {})}
         try:
             connection.request("GET" if body is None else "POST", path if path.startswith("/") else f"/api/v1/{path}",
-                               None if body is None else json.dumps(body), {} if body is None else {"Content-Type": "application/json"})
+                               None if body is None else json.dumps(body), {} if body is None else headers)
             response = connection.getresponse()
             reply = response.read().decode()
             code = response.status
