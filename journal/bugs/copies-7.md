@@ -1,8 +1,8 @@
 # copies-7: an intact index never matches if the source's documents have its `shard_field`
 
 - IDs: copies-7
-- Status: open, no safe fix found
-- Test: MappingTest.matchesSourceDocumentThatHasShardField
+- Status: fixed, as far as the detail names the member and the remedy
+- Test: MappingTest.namesShardFieldAsTheCauseIfNoDocumentMatches
 
 Found by a model-run test on real processes ([report](../finds/copies.md)). Every shard is `UNKNOWN` (`configuration_mismatch`).
 
@@ -10,4 +10,4 @@ Found by a model-run test on real processes ([report](../finds/copies.md)). Ever
 
 **Considered, not implemented.** Keeping the member breaks the views whose sink adds it. Omitting it at the source changes the projection of existing views, which all copies of a view share.
 
-**Workaround.** Declare the view's `fields`, or list the member in `ignored_fields`.
+**Fix.** The view stays `UNKNOWN`, and the detail names the member and the remedy: list it in `ignored_fields`, or declare the view's `fields`.

@@ -6,6 +6,7 @@ import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.copy.CopyIndex;
 import dev.catchup.core.copy.CopySession;
+import dev.catchup.core.copy.InconclusiveRows;
 import dev.catchup.core.gap.GapPolicy;
 import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.report.AuditResult;
@@ -126,8 +127,12 @@ public final class AuditedShard {
     storageDamage = null;
   }
 
-  public synchronized void setWatermark(long position) {
-    session.setWatermark(position);
+  public void setWatermark(long position) {
+    setWatermark(position, true);
+  }
+
+  synchronized void setWatermark(long position, boolean isMeaningDeclared) {
+    session.setWatermark(position, isMeaningDeclared);
     if (position != Positions.BEFORE_FIRST) {
       watermarkCheck.recordWatermark();
     }
@@ -162,6 +167,10 @@ public final class AuditedShard {
 
   synchronized void setUnreadReplica(boolean hasUnreadReplica) {
     session.setUnreadReplica(hasUnreadReplica);
+  }
+
+  synchronized void setInconclusiveRows(@Nullable InconclusiveRows rows) {
+    session.setInconclusiveRows(rows);
   }
 
   synchronized void setStorageDamage(@Nullable Problem problem) {

@@ -2,6 +2,7 @@ package dev.catchup.agent.copy;
 
 import dev.catchup.agent.copy.feed.CopyFeed;
 import dev.catchup.core.copy.ChangeApplier;
+import dev.catchup.core.copy.InconclusiveRows;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.spi.Positions;
@@ -87,7 +88,7 @@ sealed class IndexingSink implements CopyBatch.Consumer, CopyFeed.AuditState per
       case Watermark watermark -> {
         watermarkChangeCount += watermark.position() == watermarksByNumber[number] ? 0 : 1;
         watermarksByNumber[number] = watermark.position();
-        shardsByNumber[number].setWatermark(watermark.position());
+        shardsByNumber[number].setWatermark(watermark.position(), watermark.isMeaningDeclared());
       }
       case CopyEvent.RowsUnreadable _ -> shardsByNumber[number].markRowsUnreadable();
       case CopyEvent.HashForms _ -> {}
@@ -124,10 +125,13 @@ sealed class IndexingSink implements CopyBatch.Consumer, CopyFeed.AuditState per
     Problem damage = null;
     long firstPosition = 0;
     boolean hasUnreadReplica = false;
+    InconclusiveRows inconclusiveRows = null;
     for (CopyCondition condition : status.conditions()) {
       switch (condition) {
         case CopyCondition.StorageDamaged damaged ->
             damage = new Problem(Reason.COPY_UNREADABLE, damaged.detail());
+        case CopyCondition.InconclusiveRows rows ->
+            inconclusiveRows = new InconclusiveRows(rows.containsKey(), rows.detail());
         case CopyCondition.UnreadReplica _ -> hasUnreadReplica = true;
         case CopyCondition.RowsUnselected unselected ->
             target.markRowsUnselected(unselected.detail());
@@ -142,6 +146,7 @@ sealed class IndexingSink implements CopyBatch.Consumer, CopyFeed.AuditState per
       target.setStorageDamage(damage);
       target.setFirstPosition(firstPosition);
       target.setUnreadReplica(hasUnreadReplica);
+      target.setInconclusiveRows(inconclusiveRows);
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.catchup.spi.copy;
 
+import dev.catchup.spi.KeyId;
+import java.util.function.Predicate;
+
 /**
  * A fact about a shard that holds for one poll. The reader repeats it for as long as it is true.
  */
@@ -19,7 +22,7 @@ public sealed interface CopyCondition {
   record UnreadReplica() implements CopyCondition {}
 
   /**
-   * The shard is empty because the options select none of the store's rows. That is a wrong
+   * The options select none of the store's rows, or may omit a member of each. That is a wrong
    * configuration unless the view has matched before.
    *
    * @param detail the cause and the remedy
@@ -31,6 +34,15 @@ public sealed interface CopyCondition {
    * the shard holds rows and claims nothing.
    */
   record WatermarkAbsent(String key) implements CopyCondition {}
+
+  /**
+   * Some rows may be correct although their hash equals that of no source version. Such a row is
+   * undecidable instead of corrupt.
+   *
+   * @param containsKey is called on any thread, and only for rows that differ
+   * @param detail the cause and the remedy
+   */
+  record InconclusiveRows(Predicate<KeyId> containsKey, String detail) implements CopyCondition {}
 
   /**
    * The shard is a log, from which retention has removed the entries below {@code position}. A key

@@ -5,9 +5,9 @@ import static dev.catchup.agent.AgentGroup.SHARD_COUNT;
 import dev.catchup.agent.AgentGroup;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.ConfigLoader;
-import dev.catchup.connector.contract.CopyFixture;
-import dev.catchup.connector.contract.CopyFixture.StoredRecord;
 import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.copy.CopyFixture;
+import dev.catchup.connector.contract.copy.CopyFixture.StoredRecord;
 import dev.catchup.connector.kafka.KafkaSourceConnector;
 import dev.catchup.connector.kafka.TestCluster;
 import dev.catchup.projection.FieldDeclaration;
@@ -74,10 +74,7 @@ final class Pipeline implements AutoCloseable {
                     new MapOptions(
                         Map.of("bootstrap_servers", kafka.getBootstrapServers(), "topic", topic))));
     store = kind.createFixture(directory);
-    Copy copy =
-        decorator.apply(
-            dev.catchup.spi.legacy.LegacyCopies.adaptCopy(
-                store.configureCopy(projection.getFields())));
+    Copy copy = decorator.apply(store.configureCopy(projection.getFields()));
     agents = new AgentGroup(directory, source, copy, projection);
   }
 

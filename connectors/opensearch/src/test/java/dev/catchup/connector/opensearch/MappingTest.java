@@ -3,9 +3,12 @@ package dev.catchup.connector.opensearch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.catchup.connector.contract.CopyFollower;
-import dev.catchup.connector.contract.RecordingCopySink.Row;
+import dev.catchup.connector.contract.copy.CopyFollower;
+import dev.catchup.connector.contract.copy.CopyRecorder.Row;
 import dev.catchup.spi.FieldType;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.copy.CopyCondition;
+import dev.catchup.spi.copy.RecordLookup;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -14,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks what the mapping and the settings of an index make of its documents. */
 class MappingTest extends IndexTestBase {
@@ -297,8 +299,8 @@ class MappingTest extends IndexTestBase {
         .doesNotContain(createRow("long", "{\"event\": {\"action\": \"close\"}}"));
     assertThat(
             follower
-                .getReader()
-                .readRecord(0, "long".getBytes(UTF_8))
+                .getCapability(RecordLookup.class)
+                .readRecord(ShardId.of(0), "long".getBytes(UTF_8))
                 .getFirst()
                 .hashesByName()
                 .get("event.action"))
@@ -322,14 +324,21 @@ class MappingTest extends IndexTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "copies-7", withExceptions = AssertionError.class)
-  void matchesSourceDocumentThatHasShardField() throws Exception {
+  void namesShardFieldAsTheCauseIfNoDocumentMatches() throws Exception {
     index = createIndex("{}");
-    String json = "{\"v\": 1, \"shard\": 0}";
-    sendRequest("PUT", "/_doc/1?refresh", json);
+    CopyFollower follower = followIndex(index, Map.of("shard_field", "shard"));
+    assertThat(follower.getStatus(0).conditions()).as("an empty index only lags").isEmpty();
 
-    assertThat(readRows(followIndex(index, Map.of("shard_field", "shard"))))
-        .containsExactly(createRow("1", json));
+    sendRequest("PUT", "/_doc/1?refresh", "{\"v\": 1, \"shard\": 0}");
+
+    assertThat(readRows(follower)).containsExactly(createRow("1", "{\"v\": 1}"));
+    assertThat(
+            follower
+                .getStatus(0)
+                .findCondition(CopyCondition.RowsUnselected.class)
+                .orElseThrow()
+                .detail())
+        .contains("shard_field 'shard'", "ignored_fields");
   }
 
   /** As a pattern, the name would match more fields than a query may have clauses. */
@@ -406,7 +415,11 @@ class MappingTest extends IndexTestBase {
         .contains(createRow("right", json))
         .doesNotContain(createRow("wrong", json));
     assertThat(
-            follower.getReader().readRecord(0, "wrong".getBytes(UTF_8)).getFirst().hashesByName())
+            follower
+                .getCapability(RecordLookup.class)
+                .readRecord(ShardId.of(0), "wrong".getBytes(UTF_8))
+                .getFirst()
+                .hashesByName())
         .containsKey("_routing");
     assertThat(readRows(followIndex(index, Map.of("routing_field", "_routing"))))
         .contains(createRow("wrong", json));

@@ -3,7 +3,9 @@ package dev.catchup.connector.opensearch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.catchup.connector.contract.CopyFollower;
+import dev.catchup.connector.contract.copy.CopyFollower;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.copy.RecordLookup;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -78,15 +80,18 @@ class TermCheckTest extends IndexTestBase {
     assertOnlyAffectedDocumentIsCorrupt(follower);
     if (!isSettingRemoved) {
       CopyFollower newFollower = followIndex(index, Map.of());
-      newFollower.readUntil(() -> assertThat(newFollower.getSink().hasUnreadReplica(0)).isFalse());
+      newFollower.readUntil(() -> assertThat(hasUnreadReplica(newFollower)).isFalse());
       assertOnlyAffectedDocumentIsCorrupt(newFollower);
     }
-    assertThat(follower.getReader().readRecord(0, "affected".getBytes(UTF_8)))
+    assertThat(
+            follower
+                .getCapability(RecordLookup.class)
+                .readRecord(ShardId.of(0), "affected".getBytes(UTF_8)))
         .hasSize(1)
         .isNotEqualTo(
             followIndex(index, Map.of("stored_only_fields", List.of("f")))
-                .getReader()
-                .readRecord(0, "affected".getBytes(UTF_8)));
+                .getCapability(RecordLookup.class)
+                .readRecord(ShardId.of(0), "affected".getBytes(UTF_8)));
     sendRequest("PUT", "/_doc/affected?refresh", AFFECTED);
     assertThat(readRows(follower)).contains(createRow("affected", AFFECTED));
   }
@@ -102,7 +107,7 @@ class TermCheckTest extends IndexTestBase {
     for (int read = 0; read < 5; read++) {
       follower.resumeReader(follower.suspendReader());
       boolean looksIntact = readRows(follower).contains(createRow("affected", AFFECTED));
-      assertThat(follower.getSink().hasUnreadReplica(0)).isEqualTo(looksIntact);
+      assertThat(hasUnreadReplica(follower)).isEqualTo(looksIntact);
     }
 
     assertThat(readRows(follower)).hasSize(601).doesNotContain(createRow("affected", AFFECTED));

@@ -1,6 +1,6 @@
 package dev.catchup.connector.rocksdb;
 
-import static dev.catchup.connector.contract.CopyFollower.waitUntil;
+import static dev.catchup.connector.contract.copy.CopyFollower.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;

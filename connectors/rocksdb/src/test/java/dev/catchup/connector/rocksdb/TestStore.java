@@ -67,6 +67,10 @@ final class TestStore implements AutoCloseable {
     return text.getBytes(UTF_8);
   }
 
+  Options getOptions() {
+    return options;
+  }
+
   RocksDB getDatabase() {
     return database;
   }
@@ -179,6 +183,9 @@ final class TestStore implements AutoCloseable {
 
   static void deleteFiles(Path directory) throws IOException {
     for (String name : StoreFiles.listNames(directory)) {
+      if (Files.isDirectory(directory.resolve(name))) {
+        deleteFiles(directory.resolve(name));
+      }
       Files.delete(directory.resolve(name));
     }
   }

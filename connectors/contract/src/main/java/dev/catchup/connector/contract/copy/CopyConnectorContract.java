@@ -50,8 +50,8 @@ public abstract class CopyConnectorContract implements StoreSafetyContract {
 
   private final RowHasher hasher = Hashers.createRowHasher(PROJECTION, HASH_SEED);
   private final Map<String, StoredRecord> expectedRecords = new HashMap<>();
-  private CopyFixture fixture;
-  private CopyFollower follower;
+  protected CopyFixture fixture;
+  protected CopyFollower follower;
   private Set<Integer> shards;
 
   /** Creates an empty store. {@code directory} is empty, and is deleted after the test. */
@@ -376,7 +376,7 @@ public abstract class CopyConnectorContract implements StoreSafetyContract {
         hasher.hashString(0, record.title()));
   }
 
-  private StoredRecord getRecord(String key) {
+  protected StoredRecord getRecord(String key) {
     return Objects.requireNonNull(expectedRecords.get(key), key);
   }
 

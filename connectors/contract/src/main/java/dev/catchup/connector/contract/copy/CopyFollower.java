@@ -3,6 +3,7 @@ package dev.catchup.connector.contract.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.ShardProblem;
@@ -14,6 +15,7 @@ import dev.catchup.spi.copy.ResumableCopy;
 import dev.catchup.spi.copy.Scrub;
 import dev.catchup.spi.copy.ShardStatus;
 import dev.catchup.spi.copy.Visibility;
+import dev.catchup.spi.copy.Watermark;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -36,17 +38,28 @@ public final class CopyFollower implements Closeable {
   private final Copy copy;
   private final Set<ShardId> shards;
   private final RowHasher hasher;
-  private final CopyRecorder recorder = new CopyRecorder();
+  private final CopyRecorder recorder;
   private final CopyBatch batch;
   private @Nullable IntConsumer unavailableShardConsumer;
   private @Nullable Visibility visibility;
   private @Nullable CopyReader reader;
 
   public CopyFollower(Copy copy, Set<Integer> shards, RowHasher hasher) {
+    this(copy, shards, hasher, new CopyRecorder());
+  }
+
+  /** Continues with the state of {@code recorder}, as an agent that has loaded a checkpoint. */
+  public CopyFollower(Copy copy, Set<Integer> shards, RowHasher hasher, CopyRecorder recorder) {
+    this.recorder = recorder;
     this.copy = copy;
     this.shards = ShardId.ofNumbers(shards);
     batch = new CopyBatch(this.shards, recorder);
     this.hasher = hasher;
+    for (int shard : recorder.getShards()) {
+      if (recorder.getWatermark(shard) != Positions.NONE) {
+        batch.getShard(shard).restoreWatermark(Watermark.of(recorder.getWatermark(shard)));
+      }
+    }
   }
 
   public CopyRecorder getRecorder() {
@@ -140,11 +153,16 @@ public final class CopyFollower implements Closeable {
    * Writes a checkpoint and closes the reader. The recorder keeps its state, as the agent's does.
    */
   public byte[] suspendReader() throws IOException {
+    byte[] checkpoint = writeCheckpoint();
+    close();
+    return checkpoint;
+  }
+
+  public byte[] writeCheckpoint() throws IOException {
     ByteArrayOutputStream checkpoint = new ByteArrayOutputStream();
     if (getReader() instanceof ResumableCopy.Reader resumable) {
       resumable.writeCheckpoint(new DataOutputStream(checkpoint));
     }
-    close();
     return checkpoint.toByteArray();
   }
 

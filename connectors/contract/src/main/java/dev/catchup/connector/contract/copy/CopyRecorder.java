@@ -40,6 +40,19 @@ public final class CopyRecorder implements CopyBatch.Consumer {
     return shards.getOrDefault(shard, new ShardState()).watermark;
   }
 
+  /** Returns a recorder with the present rows and watermarks, as a checkpoint holds them. */
+  public CopyRecorder copyState() {
+    CopyRecorder copy = new CopyRecorder();
+    shards.forEach(
+        (shard, state) -> {
+          ShardState copied = new ShardState();
+          state.rowsById.forEach((id, rows) -> copied.rowsById.put(id, new ArrayList<>(rows)));
+          copied.watermark = state.watermark;
+          copy.shards.put(shard, copied);
+        });
+    return copy;
+  }
+
   /** Returns every shard that has been reset. */
   public Set<Integer> getShards() {
     return Set.copyOf(shards.keySet());

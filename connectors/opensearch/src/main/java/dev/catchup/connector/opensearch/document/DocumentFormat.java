@@ -92,6 +92,19 @@ public record DocumentFormat(
         .toList();
   }
 
+  /**
+   * Returns why no document may match, if the source's documents can have a member that is removed.
+   */
+  public Optional<String> describeRemovedMember() {
+    return layout
+        .findShardMember()
+        .filter(name -> comparedFields.isEmpty() && !storedOnlyFields.contains(name))
+        .map(
+            name ->
+                "no document has ever matched, and the index's are compared without their shard_field '%s'; if the source's documents have that member too, list it in the view's ignored_fields, and otherwise run check-config --sample"
+                    .formatted(name));
+  }
+
   boolean isDeclared(String path) {
     return comparedFields.stream().anyMatch(field -> field.name().equals(path));
   }

@@ -9,9 +9,9 @@ import dev.catchup.connector.opensearch.search.ReplicaSnapshot;
 import dev.catchup.connector.opensearch.search.SearchScope;
 import dev.catchup.connector.opensearch.search.SeqNoRange;
 import dev.catchup.connector.opensearch.search.SnapshotFactory;
-import dev.catchup.spi.CopySink;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowFields;
+import dev.catchup.spi.copy.CopyBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,12 +109,12 @@ final class ShardFollower {
   }
 
   /** Removes the rows of a shard that the alias no longer searches. */
-  void deleteRows(CopySink sink) {
+  void deleteRows(CopyBatch batch) {
     for (ReplicaFollower replica : replicas) {
       replica.markRetired();
-      replica.getTable().listRows().forEach(row -> emitter.emitRow(row.rowId(), null, sink));
+      replica.getTable().listRows().forEach(row -> emitter.emitRow(row.rowId(), null, batch));
     }
-    merger.listPendingRowIds().forEach(rowId -> emitter.emitRow(rowId, null, sink));
+    merger.listPendingRowIds().forEach(rowId -> emitter.emitRow(rowId, null, batch));
   }
 
   void readReplicas(IndexState state) throws IOException {
@@ -140,10 +140,10 @@ final class ShardFollower {
   /**
    * Must follow {@link #readReplicas} of every shard, whose reads one later request then bounds.
    */
-  void emitRows(IndexState state, CopySink sink) throws IOException {
+  void emitRows(IndexState state, CopyBatch batch) throws IOException {
     merger.setConfiguredReplicaCount(state.getSettings().maxReplicaCount());
     merger.setLeasedReplicaCount(state.countLeasedReplicas(indexShard));
-    merger.emitRows(replicas, () -> state.fetchMaxSeqNo(indexShard), sink);
+    merger.emitRows(replicas, () -> state.fetchMaxSeqNo(indexShard), batch);
   }
 
   /** A finding may concern a document whose terms this reader has yet to check. */

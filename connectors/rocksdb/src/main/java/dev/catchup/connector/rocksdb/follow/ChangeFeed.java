@@ -264,7 +264,7 @@ final class ChangeFeed implements Closeable {
   }
 
   /** Returns null while the files lack writes, which a resumed feed would not notice. */
-  @Nullable ReaderCheckpoint createCheckpoint() {
+  @Nullable ReaderCheckpoint createCheckpoint(Map<Integer, Long> lastWatermarks) {
     if (unflushedGap != null) {
       return null;
     }
@@ -280,7 +280,8 @@ final class ChangeFeed implements Closeable {
             minArchivedNumber,
             hasSingleDeletes()),
         schedule.getCurrentShards(),
-        singleDeleteFiles.getCandidateNumbers());
+        singleDeleteFiles.getCandidateNumbers(),
+        lastWatermarks);
   }
 
   @Override
