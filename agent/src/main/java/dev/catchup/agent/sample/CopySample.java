@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.catchup.agent.copy.StoredWatermarkCheck;
 import dev.catchup.agent.copy.feed.CopyFeed;
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.ShardId;
@@ -44,7 +45,12 @@ final class CopySample implements CopyBatch.Consumer, CopyFeed.AuditState {
   @Nullable String readChanges(CopyFeed feed) throws IOException {
     feed.pollReader(batch, this);
     ShardStatus status = batch.getShard(shard).getStatus();
-    return Optional.ofNullable(status.problem())
+    ShardProblem problem = status.problem();
+    if (problem != null && problem.kind() == ShardProblem.Kind.MISCONFIGURED) {
+      // No later read would differ.
+      throw new ConfigurationMismatchException("shard " + shard + ": " + problem.detail());
+    }
+    return Optional.ofNullable(problem)
         .map(ShardProblem::detail)
         .or(
             () ->
