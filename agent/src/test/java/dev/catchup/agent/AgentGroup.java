@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.catchup.agent.source.peer.SourceBinding;
+import dev.catchup.agent.checkpoint.StateIdentity;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.config.AuditConfig;
@@ -43,6 +43,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -158,8 +159,7 @@ public class AgentGroup implements AutoCloseable {
       DescribeShardsRequest request =
           DescribeShardsRequest.newBuilder()
               .setCompatibilityHash(
-                  SourceBinding.createBinding(createConfig().source(), hashSeed, Map.of())
-                      .computeCompatibilityHash())
+                  StateIdentity.identifySource(createConfig(), Set.of()).computeCompatibilityHash())
               .addShards(shard)
               .build();
       return CheckpointTransferGrpc.newBlockingStub(peerChannel)

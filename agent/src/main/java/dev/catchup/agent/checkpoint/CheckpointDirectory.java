@@ -47,11 +47,6 @@ public final class CheckpointDirectory {
     transferPath = dataDirectory.resolve("transfers");
   }
 
-  /** Returns a value that is equal only for an equal {@code binding} and an equal file format. */
-  public static long hashFormat(String binding) {
-    return CheckpointFormat.hashFormat(binding);
-  }
-
   /** Returns the share of the write budget that a file of {@code byteCount} uses. */
   public static Duration computeWriteDuration(long byteCount) {
     return Duration.ofSeconds(Math.max(byteCount, MIN_CHARGED_BYTE_COUNT))

@@ -28,7 +28,7 @@ final class CheckpointFormat {
    */
   static final int VERSION = 7;
 
-  /** Peers of this version exchange shards with later ones during a rolling upgrade. */
+  /** That of 73584b5f, the first release that wrote checkpoints. */
   static final int MIN_VERSION = 6;
 
   private CheckpointFormat() {}

@@ -28,8 +28,7 @@ public final class FeedEndpoint extends FingerprintFeedGrpc.FingerprintFeedImplB
   private FeedResponse createResponse(FeedRequest request) throws StatusException {
     SourceReplica replica = role.findReplica();
     if (replica == null
-        || replica.getDefinition().binding().computeCompatibilityHash()
-            != request.getCompatibilityHash()) {
+        || replica.getIdentity().computeCompatibilityHash() != request.getCompatibilityHash()) {
       throw UnaryCalls.createUnavailableError("it does not follow the same source");
     }
     FeedResponse.Builder response = FeedResponse.newBuilder();

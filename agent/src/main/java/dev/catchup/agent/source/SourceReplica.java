@@ -7,9 +7,11 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
+import dev.catchup.agent.checkpoint.StateIdentity;
+import dev.catchup.agent.checkpoint.StateIdentity.Scope;
+import dev.catchup.agent.migration.ReleasedBindings;
 import dev.catchup.agent.source.peer.LocalShard;
 import dev.catchup.agent.source.peer.PeerExchange;
-import dev.catchup.agent.source.peer.SourceBinding;
 import dev.catchup.agent.support.Environment;
 import dev.catchup.agent.support.SourceAssignment;
 import dev.catchup.config.AgentConfig;
@@ -38,6 +40,7 @@ import dev.catchup.spi.source.Suspendable;
 import dev.catchup.spi.source.TransferResult;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,8 +54,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The fingerprints and the change history of a fixed set of shards. */
 final class SourceReplica implements AutoCloseable {
-  /** Everything whose change needs a new replica. */
-  record Definition(String sourceSignature, SourceBinding binding, Set<Integer> shards) {}
 
   private final class Recovery implements ShardRecovery {
     @Override
@@ -94,7 +95,8 @@ final class SourceReplica implements AutoCloseable {
   /** Rounds and lookups wait 3 s for a new head, whatever {@code round_interval} is. */
   private static final Duration MAX_READ_INTERVAL = Duration.ofSeconds(1);
 
-  private volatile Definition definition;
+  private volatile StateIdentity identity;
+  private final long hashSeed;
   private final Map<String, Source> sourcesByName;
   private final Map<Integer, String> serverNamesByShard = new HashMap<>();
   private final Path dataDirectory;
@@ -113,28 +115,31 @@ final class SourceReplica implements AutoCloseable {
   private volatile ProjectionLayout layout;
 
   SourceReplica(
-      Definition definition,
+      Set<Integer> shardNumbers,
       ClusterConfig cluster,
       AgentConfig agent,
       Transport transport,
       CheckpointDirectory checkpointDirectory,
       BooleanSupplier isPaused) {
-    this.definition = definition;
+    identity = StateIdentity.identifySource(cluster, shardNumbers);
+    hashSeed = cluster.hashSeed();
     this.checkpointDirectory = checkpointDirectory;
     keyHasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, cluster.hashSeed());
     audit = cluster.audit();
     dataDirectory = agent.dataDirectory();
     layout = createLayout(listProjections(cluster));
-    definition.shards().forEach(shard -> shards.put(shard, createShard()));
+    shardNumbers.forEach(shard -> shards.put(shard, createShard()));
     checkpoints =
         new SourceCheckpoints(
-            checkpointDirectory, definition.binding()::listStoredBindings, shards);
+            checkpointDirectory,
+            shard -> ReleasedBindings.listSourceBindings(identity, shard),
+            shards);
     exchange =
         new PeerExchange(
             Map.copyOf(Maps.transformEntries(shards, this::shareShard)),
             transport,
             checkpointDirectory,
-            definition.binding(),
+            identity,
             audit.roundInterval());
     standby =
         new Standby(shards, exchange::readFingerprints, this::requestRead, audit.roundInterval());
@@ -180,7 +185,7 @@ final class SourceReplica implements AutoCloseable {
     trimmer = new HistoryTrimmer(shards.values(), this::getLayout, () -> audit);
   }
 
-  /** Adopts the views and the peers of a configuration that has this replica's definition. */
+  /** Adopts the views and the peers of a configuration that this replica has adopted. */
   void applyConfig(ClusterConfig cluster, AgentConfig agent) {
     audit = cluster.audit();
     exchange.setRoundInterval(audit.roundInterval());
@@ -233,30 +238,32 @@ final class SourceReplica implements AutoCloseable {
   }
 
   /**
-   * Returns whether this replica can continue under {@code newDefinition}. New credentials alone
-   * keep the readers, whose temporary slots may be all that continues the history.
+   * Returns whether this replica can continue under {@code newIdentity}. New credentials alone keep
+   * the readers, whose temporary slots may be all that continues the history.
    */
-  boolean adoptDefinition(Definition newDefinition, SourceConfig source) {
-    if (!definition.equals(newDefinition)) {
-      if (!definition.binding().equals(newDefinition.binding())
-          || !definition.shards().equals(newDefinition.shards())) {
-        return false;
-      }
+  boolean adoptIdentity(StateIdentity newIdentity, SourceConfig source) {
+    if (!identity.matches(Scope.SOURCE_REPLICA, newIdentity)) {
+      return false;
+    }
+    if (!identity.matches(Scope.SOURCE_READERS, newIdentity)) {
       for (SourceServer server : source.listParts()) {
-        Source present = sourcesByName.get(server.name());
         if (server.shards().stream().anyMatch(shards::containsKey)
-            && !(present instanceof CredentialReload reload
+            && !(sourcesByName.get(server.name()) instanceof CredentialReload reload
                 && reload.adoptCredentials(server.source()))) {
           return false;
         }
       }
-      definition = newDefinition;
     }
+    identity = newIdentity;
     return true;
   }
 
-  Definition getDefinition() {
-    return definition;
+  StateIdentity getIdentity() {
+    return identity;
+  }
+
+  Set<Integer> getShardNumbers() {
+    return Collections.unmodifiableSet(shards.keySet());
   }
 
   /** Returns the source that has opened the reader of {@code shard}. */
@@ -369,10 +376,7 @@ final class SourceReplica implements AutoCloseable {
 
   private ProjectionLayout createLayout(List<Projection> projections) {
     return ProjectionLayout.createLayout(
-        projections,
-        definition.binding().hashSeed(),
-        dataDirectory,
-        () -> audit.historyMaxByteCount());
+        projections, hashSeed, dataDirectory, () -> audit.historyMaxByteCount());
   }
 
   private Duration getReadInterval() {

@@ -3,7 +3,9 @@ package dev.catchup.agent.source.peer;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
+import dev.catchup.agent.checkpoint.StateIdentity;
 import dev.catchup.agent.checkpoint.TransferFile;
+import dev.catchup.agent.migration.ReleasedBindings;
 import dev.catchup.agent.source.peer.ShardStatus.Phase;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.config.NodeAddress;
@@ -37,7 +39,7 @@ public final class PeerExchange implements AutoCloseable {
   private final Map<Integer, LocalShard> shards;
   private final Transport transport;
   private final CheckpointDirectory directory;
-  private final SourceBinding binding;
+  private final StateIdentity identity;
   private volatile Duration roundInterval;
   private final PeerClient client;
   private final ShardTransfers transfers;
@@ -51,14 +53,14 @@ public final class PeerExchange implements AutoCloseable {
       Map<Integer, LocalShard> shards,
       Transport transport,
       CheckpointDirectory directory,
-      SourceBinding binding,
+      StateIdentity identity,
       Duration roundInterval) {
     this.shards = shards;
     this.transport = transport;
     this.directory = directory;
-    this.binding = binding;
+    this.identity = identity;
     this.roundInterval = roundInterval;
-    client = new PeerClient(transport, directory, binding);
+    client = new PeerClient(transport, directory, identity);
     transfers = new ShardTransfers(shards, client);
     paths = new PathExchange(shards, client);
   }
@@ -141,7 +143,7 @@ public final class PeerExchange implements AutoCloseable {
   public void waitForPeers() {
     long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
     // A channel that is waiting to reconnect would miss a peer that has just started listening.
-    try (PeerClient newClient = new PeerClient(transport, directory, binding)) {
+    try (PeerClient newClient = new PeerClient(transport, directory, identity)) {
       while (isNeededByPeer(newClient) && System.nanoTime() - deadlineNanos < 0) {
         Thread.sleep(HANDOVER_POLL_INTERVAL);
       }
@@ -158,7 +160,7 @@ public final class PeerExchange implements AutoCloseable {
   }
 
   long getCompatibilityHash() {
-    return binding.computeCompatibilityHash();
+    return identity.computeCompatibilityHash();
   }
 
   /** A shard that awaits a transfer offers none, so that two agents never wait for each other. */
@@ -179,7 +181,7 @@ public final class PeerExchange implements AutoCloseable {
   }
 
   TransferFile createTransferFile(int shard) throws IOException {
-    return directory.createTransferFile(binding.listTransferBindings(shard));
+    return directory.createTransferFile(ReleasedBindings.listSourceBindings(identity, shard));
   }
 
   private Duration pollPeers() throws InterruptedException {
