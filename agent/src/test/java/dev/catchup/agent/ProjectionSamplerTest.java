@@ -46,6 +46,16 @@ class ProjectionSamplerTest {
   }
 
   @Test
+  void listsFieldsThatOnlyCorrectRecordsOfTheCopyHave() throws IOException {
+    applyWrite("correct", DOCUMENT, DOCUMENT.replace("}", ", \"tags\": []}"));
+
+    SampleResult result = sampleCopy();
+
+    assertThat(result.recordCountsByDifference()).isEmpty();
+    assertThat(result.notes()).contains("Not compared: tags.");
+  }
+
+  @Test
   void reportsFilterAndTypeMistakesWithoutContents() throws IOException {
     applyWrite("excluded", ARCHIVED, ARCHIVED);
     applyWrite("absent", DOCUMENT, null);

@@ -160,7 +160,7 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** Stops them concurrently, because Armeria takes two seconds to stop. */
+  /** Stops them concurrently. */
   void stopMonitors(int... indexes) {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       Arrays.stream(indexes).forEach(index -> executor.execute(monitors.remove(index)::close));

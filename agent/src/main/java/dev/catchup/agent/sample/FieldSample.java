@@ -21,11 +21,13 @@ final class FieldSample {
   private static final String UNNAMED_DIFFERENCE = "the stored row differs";
   private static final Duration MAX_READ_DURATION = Duration.ofSeconds(5);
   private static final int MAX_SHOWN_NAME_COUNT = 50;
+  private static final int MAX_CORRECT_READ_COUNT = 20;
 
   private final DocumentProjector projector;
   private final RecordLookup lookup;
   private final int shard;
   private final SortedSet<String> uncomparedNames = new TreeSet<>();
+  private int correctReadCount;
   private long readNanos;
   private @Nullable String stopCause;
 
@@ -37,6 +39,23 @@ final class FieldSample {
 
   void addUncomparedNames(Version version) {
     projectFields(version).forEach(row -> uncomparedNames.addAll(row.uncomparedNames()));
+  }
+
+  /** Reads the first few correct records from the copy, for the fields that only it has. */
+  void addStoredNames(Version version) {
+    if (correctReadCount++ < MAX_CORRECT_READ_COUNT
+        && readNanos < MAX_READ_DURATION.toNanos() / 5) {
+      long startNanos = System.nanoTime();
+      try {
+        lookup
+            .readRecord(ShardId.of(shard), version.key())
+            .forEach(row -> uncomparedNames.addAll(row.uncomparedNames()));
+      } catch (IOException _) {
+        correctReadCount = MAX_CORRECT_READ_COUNT; // The source's names are still listed.
+      } finally {
+        readNanos += System.nanoTime() - startNanos;
+      }
+    }
   }
 
   /** Reads a record whose row hash differs from the copy, and describes each wrong field. */

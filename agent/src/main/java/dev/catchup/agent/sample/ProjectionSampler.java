@@ -248,6 +248,9 @@ public final class ProjectionSampler {
     }
     fields.addUncomparedNames(version);
     if (isEqual(key)) {
+      if (!isAbsent(key)) {
+        fields.addStoredNames(version);
+      }
       return List.of();
     }
     int expectedCount = version.rows().getSortedHashes().size();

@@ -153,7 +153,7 @@ final class AlternativeCheck {
               ShardId.of(shardNumber), position, projection.distinguishesJsonNull())) {
         long[] fingerprints =
             new EntryProjector(List.of(projection), hashSeed)
-                .projectEntry(shardNumber, position, key, alternative.document(), 0)
+                .projectEntry(position, key, alternative.document(), 0)
                 .fingerprints();
         if (fingerprints != null && fingerprints[0] == state.held().fingerprint()) {
           return new Problem(

@@ -85,7 +85,7 @@ final class EntryIngester implements SourceBatch.Consumer, SourceBatch.StateHold
         byteCount,
         projector -> {
           List<ProjectedEntry> projected = new ArrayList<>(entries.size());
-          entries.forEach(entry -> projected.add(projectEntry(projector, shard, entry)));
+          entries.forEach(entry -> projected.add(projectEntry(projector, entry)));
           getShard(shard).getPathUsage().addUsage(projector.drainPathUsage());
           return () -> getShard(shard).appendEntries(projected);
         });
@@ -153,8 +153,7 @@ final class EntryIngester implements SourceBatch.Consumer, SourceBatch.StateHold
     if (readerProjector == null) {
       readerProjector = new EntryProjector(layout.projections(), layout.hashSeed());
     }
-    ProjectedEntry entry =
-        readerProjector.projectEntry(id.number(), Positions.NONE, key, document, 0);
+    ProjectedEntry entry = readerProjector.projectEntry(Positions.NONE, key, document, 0);
     FollowedShard target = getShard(id.number());
     synchronized (target) {
       return !entry.matchesLatestVersion(target.getState());
@@ -213,7 +212,7 @@ final class EntryIngester implements SourceBatch.Consumer, SourceBatch.StateHold
         projector -> {
           ProjectedEntry projected =
               projector.rejectEntry(
-                  shard, entry.position(), entry.key(), entry.reason(), entry.commitTimeMillis());
+                  entry.position(), entry.key(), entry.reason(), entry.commitTimeMillis());
           return () -> getShard(shard).appendEntries(List.of(projected));
         });
   }
@@ -227,7 +226,7 @@ final class EntryIngester implements SourceBatch.Consumer, SourceBatch.StateHold
             + (document == null ? 0 : document.length),
         projector -> {
           ProjectedEntry projected =
-              projector.projectEntry(shard, entry.position(), entry.key(), document, 0);
+              projector.projectEntry(entry.position(), entry.key(), document, 0);
           return () -> getShard(shard).appendPendingEntry(projected, layout.projectionIds());
         });
   }
@@ -254,10 +253,9 @@ final class EntryIngester implements SourceBatch.Consumer, SourceBatch.StateHold
     addCall(shard, change.andThen(target -> target.getFeedSender().markDiscontinuity()));
   }
 
-  private static ProjectedEntry projectEntry(
-      EntryProjector projector, int shard, SourceEntry entry) {
+  private static ProjectedEntry projectEntry(EntryProjector projector, SourceEntry entry) {
     return projector.projectEntry(
-        shard, entry.position(), entry.key(), entry.document(), entry.commitTimeMillis());
+        entry.position(), entry.key(), entry.document(), entry.commitTimeMillis());
   }
 
   private void addCall(int shard, Consumer<FollowedShard> call) {

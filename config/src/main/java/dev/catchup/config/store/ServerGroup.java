@@ -1,6 +1,7 @@
 package dev.catchup.config.store;
 
 import dev.catchup.config.SourceServer;
+import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.InvalidKeyException;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.source.KeyFormat;
@@ -127,16 +128,21 @@ public record ServerGroup(List<SourceServer> servers) {
     }
     List<String> results = new ArrayList<>();
     List<String> failures = new ArrayList<>();
+    boolean areAllMismatches = true;
     for (SourceServer server : servers) {
       try {
         call.callServer(server)
             .forEach(result -> results.add("%s (server %s)".formatted(result, server.name())));
       } catch (IOException e) {
         failures.add("server %s: %s".formatted(server.name(), e.getMessage()));
+        areAllMismatches &= e instanceof ConfigurationMismatchException;
       }
     }
     if (!failures.isEmpty()) {
-      throw new IOException(String.join("; ", failures));
+      String message = String.join("; ", failures);
+      throw areAllMismatches
+          ? new ConfigurationMismatchException(message)
+          : new IOException(message);
     }
     return results;
   }
