@@ -1,7 +1,7 @@
 # K66: the default `hash_seed` follows from the cluster's name
 
 - IDs: K66
-- Status: fixed for a file with `security`, which every cluster of several hosts has
+- Status: open, only on one host without `security`; fixed for every other cluster
 - Test: ConfigLoaderTest.requiresHashSeedWithSecurityAndNamesTheOneThatKeepsTheState
 
 Found by a model-run review. `catchup init` writes a random seed; other files may lack one.

@@ -1,7 +1,7 @@
 # api-8: after the upgrade, a repaired finding of a trimmed topic stays open
 
 - IDs: api-8
-- Status: not a bug, an upgrade step from 73584b5f
+- Status: open, only in an upgrade from 73584b5f, whose steps avoid it
 - Test: ValueEqualityTest.changesFingerprintOnlyIfExpressionReturnsExactNumbers, InheritedFindingTest.closesAfterTheRepairOfAKeyThatCannotBeHashedAgain
 
 Found by a model-run test of 5809c129. A view with `{type: integer, expression: doc.size}` counted as a new projection, so its trimmed keys were undecidable, and their findings could not close until the keys were written again.

@@ -1,7 +1,7 @@
 # migrations-2: a column that was renamed before the upgrade makes an intact sink MISSING (gap in the fix of operations-5)
 
 - IDs: migrations-2
-- Status: not a bug, an upgrade step from 73584b5f
+- Status: open, only in an upgrade from 73584b5f, whose steps avoid it
 - Test: `RenameDetectorTest.findsRenameInColumnsWithoutVersions` and the fault case `earlier-rename` (expected to fail)
 
 Found by a model-run test on real processes. [Its report](../finds/migrations.md) has the trigger, the effect and the cause.

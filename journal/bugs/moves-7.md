@@ -1,7 +1,7 @@
 # moves-7: with one monitor of 73584b5f and most copy agents down, no finding opens
 
 - IDs: moves-7
-- Status: not a bug, an upgrade step from 73584b5f
+- Status: open, only in an upgrade from 73584b5f, whose steps avoid it
 - Test: UnwitnessedEntryTest.delaysAFindingWhileAMonitorStoresEntriesButNoAnnouncement
 - Failing cases: `mixed-monitors`
 

@@ -39,6 +39,7 @@ class OperatedCluster(AuditedCluster):
 
     def enable_security(self):
         (self.case.directory / "token").write_text("operator-token")
+        self.config["hash_seed"] = 1
         self.config["security"] = {"certificate_directory": "security", "tokens": [
             {"name": "operator", "role": "operate", "sha256": hashlib.sha256(b"operator-token").hexdigest()}]}
         self.write_config()

@@ -335,7 +335,7 @@ def check_ready_before_transfer(case, delay_seconds=0):
         return "s2" in (node["name"] for node in body["nodes"]) and not body["degraded_shards"] and not any(node["problems"] for node in body["nodes"])
     cluster, token = TopicCluster(case, "retained"), "operator-token"
     agents, new_agents = cluster.config["agents"], [cluster.build_agent(name, source=True) for name in ("s2", "s3")]
-    cluster.config.update(agents=agents + new_agents, security={"certificate_directory": "security", "tokens": [
+    cluster.config.update(agents=agents + new_agents, hash_seed=1, security={"certificate_directory": "security", "tokens": [
         {"name": "operator", "role": "operate", "sha256": hashlib.sha256(token.encode()).hexdigest()}]})
     cluster.write_config()
     cluster.run_cli("init", "certificates", "--config", "catchup.yaml").check_returncode()

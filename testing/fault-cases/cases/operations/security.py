@@ -18,7 +18,10 @@ from steps.procedures import (DAMAGE, DAMAGED_KEYS, ONE_MONITOR, THREE_MONITORS,
 @register_case(control=UNDISTURBED)
 def check_change_credentials(case, kills_nodes=True):
     """docs/security.md: enables security, replaces a token, a monitor and the CA, which renews every certificate."""
-    cluster = Procedure(case, kills_nodes).start_with_notes()
+    cluster = Procedure(case, kills_nodes)
+    cluster.config["hash_seed"] = 1
+    cluster.write_config()
+    cluster.start_with_notes()
     directory = case.directory / "security"
 
     def set_token(token):
@@ -223,6 +226,7 @@ def check_source_password_rotation(case, new_password="second-password"):
 def check_certificate_with_p521_key(case, curve="P-521"):
     """tools-9: an agent whose certificate has a P-521 key is reachable, or refuses to start. Needs openssl."""
     cluster = Cluster(case, ONE_MONITOR)
+    cluster.config["hash_seed"] = 1
     cluster.config["security"] = {"certificate_directory": "security", "tokens": [
         {"name": "reader", "role": "read", "sha256": hashlib.sha256(b"test-token").hexdigest()}]}
     cluster.write_config()

@@ -15,14 +15,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 
 /** What an operator sees in a browser, with real agents. */
-@Execution(ExecutionMode.CONCURRENT)
 class WebUiScreensTest extends ClusterTestBase {
   @AutoClose private final Browser browser = new Browser();
 

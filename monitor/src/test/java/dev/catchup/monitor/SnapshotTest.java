@@ -122,17 +122,23 @@ class SnapshotTest extends ClusterFixture {
       int leader = startLogs(counters, logs);
       int follower = (leader + 1) % 3;
       try (LogSyncStall _ = new LogSyncStall(cluster.getNode(follower))) {
-        // After two snapshots, the leader has purged what it has not sent to the follower.
-        while (counters.get(leader).writeCount.get() < 3) {
-          appendBatch(logs.get(leader));
+        // Fills more log segments than the follower's few requests hold.
+        for (int count = 0; count < 48; count++) {
+          logs.get(leader).appendEntry(new byte[512 << 10]).join();
         }
-        // Outlasts the timeout of the leader's request, after which it sends its snapshot.
-        await().during(Duration.ofSeconds(5)).until(() -> listFileNames(follower, "sm").isEmpty());
+        // A stop writes a snapshot, and purges the full segments.
+        for (int index : List.of(leader, (leader + 2) % 3)) {
+          logs.get(index).close();
+          logs.set(index, openLog(index, counters.get(index)));
+        }
+        waitUntilAsserted(() -> assertThat(logs).anyMatch(ReplicatedLog::isLeader));
+        // The new leader offers its snapshot several times meanwhile.
+        await().during(Duration.ofSeconds(3)).until(() -> listFileNames(follower, "sm").isEmpty());
       }
 
       waitUntilAsserted(() -> assertThat(listFileNames(follower, "sm")).isNotEmpty());
       waitForBarrier(logs.get(follower));
-      assertThat(counters.get(follower).entryCount).hasValue(counters.get(leader).entryCount.get());
+      assertThat(counters.get(follower).entryCount).hasValue(48);
     } finally {
       logs.parallelStream().forEach(ReplicatedLog::close);
     }

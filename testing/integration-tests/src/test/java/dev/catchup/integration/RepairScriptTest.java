@@ -193,10 +193,9 @@ class RepairScriptTest extends SinkTestBase {
           .until(
               () ->
                   postgres.queryText(
-                              "SELECT string_agg(wait_event_type, ',') FROM pg_stat_activity"
-                                  + " WHERE application_name = 'psql' AND datname = current_database()")
-                          instanceof String waits
-                      && waits.equals("Lock"));
+                      "SELECT string_agg(coalesce(wait_event_type, ''), ',') FROM pg_stat_activity"
+                          + " WHERE application_name = 'psql' AND datname = current_database()"),
+              "Lock"::equals);
 
       postgres.executeSql("UPDATE shard_0.orders SET amount = 6");
       subscription.commit();
