@@ -153,3 +153,4 @@ Each change is model-made, and needs a review by a model that did not write it.
 | A first round dates a stall correctly | 9120550 | After a clock skew, `record_overdue` may be early until a rise is seen | Entries from before an agent's start are dated by wall clocks, so the check of lag ends there too. Only an `UNKNOWN` is excused |
 | Under `watermark: inferred`, the claim is the applier's true position | 227156, 547188, 755639, 769146, 9002630, 9034506 | A key that was below the reported watermark for `gap_timeout` may be a finding. Such seeds are counted, and fail a run above one in 15,000 | [K22's proof](bugs/K22.md) shows that no product meets the old rule for every seed. CI's seeds and the directed scenarios still allow none. **A run of many seeds is weaker than before,** so its summary states the count |
 | A confirmed key lacks the entry at its position | | Or that entry was undone and its content written again, all in a hole | The key is incorrect, and the [observations](hidden-versions.md#the-position-after-a-hole) equal those of a key that was not written |
+| The 8 s of a transient `UNKNOWN` count from the last other status | 11013462 | Also from the last `record_overdue` that a stall justifies | A failover during a stall had no allowance at all. Each unjustified stretch keeps its limit |

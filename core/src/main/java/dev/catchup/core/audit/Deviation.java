@@ -42,6 +42,9 @@ final class Deviation {
   /** The oldest version that the search could reach; meaningful if nothing matched. */
   SourceVersion oldestVersion = SourceVersion.UNWRITTEN;
 
+  /** The history floor when {@code oldestVersion} was found. */
+  long searchedFloor = Positions.NONE;
+
   /** The highest position at which an undecodable version that the search passed is valid. */
   long undecodableUntil = Positions.NONE;
 
@@ -192,6 +195,7 @@ final class Deviation {
     if (searchedThrough == Positions.NONE) {
       validUntil = Positions.NONE;
       oldestVersion = lastVersion;
+      searchedFloor = source.getHistoryFloor();
     }
     searchedThrough = Math.max(searchedThrough, newestSearched.position());
     boolean isPartial = searchedThrough < source.getLatestVersion(key, projection).position();

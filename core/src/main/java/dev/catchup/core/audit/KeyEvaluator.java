@@ -270,7 +270,7 @@ record KeyEvaluator(
     return key.heldFingerprint != ABSENT
         && key.validUntil == Positions.NONE
         && key.heldPosition >= 0
-        && key.heldPosition <= source.getHistoryFloor()
+        && key.heldPosition <= key.searchedFloor
         && (!oldest.isWritten()
             || Math.max(key.heldPosition, source.getSnapshotPosition()) < oldest.position());
   }

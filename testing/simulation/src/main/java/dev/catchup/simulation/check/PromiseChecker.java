@@ -186,11 +186,11 @@ public final class PromiseChecker implements ClusterObserver {
   public void observeReply(Verdict verdict, long requestMillis) {
     lastReply = verdict;
     caughtUpReplyCount = verdict.status() == Status.CAUGHT_UP ? caughtUpReplyCount + 1 : 0;
-    lastKnownMillis = verdict.status() == Status.UNKNOWN ? lastKnownMillis : requestMillis;
+    boolean isExplained = verdict.status() != Status.UNKNOWN || isOverdueInStall(verdict, requestMillis);
+    lastKnownMillis = isExplained ? requestMillis : lastKnownMillis;
     Invariant.STATUS_UNKNOWN_HAS_CAUSE.check(
         requestMillis - lastKnownMillis < TRANSIENT_UNKNOWN_MILLIS
-            || requestMillis - lastUnknownCauseMillis < RECOVERY_TIMEOUT_MILLIS
-            || isOverdueInStall(verdict, requestMillis),
+            || requestMillis - lastUnknownCauseMillis < RECOVERY_TIMEOUT_MILLIS,
         verdict::toString);
     if (verdict.problem() != null && verdict.problem().reason() == Reason.NO_QUORUM) {
       return;
