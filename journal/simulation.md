@@ -148,9 +148,10 @@ Each change is model-made, and needs a review by a model that did not write it.
 | Rule | Seeds | Change | Why it is as strict |
 |---|---|---|---|
 | A copy with a stored watermark never counts as past a snapshot above it | 3003293 | It does, if it has matched through that snapshot under its present watermark | That is the sixth exception ([snapshot-1](bugs/snapshot-1.md)). In the seed, the record was really lost |
-| The sixth exception covers only a version whose content ends before the history | 836589, 918266 | It also covers a delete from before the history that was pending when the copy matched entirely | The delete is such a version; the old rule missed it when the key was still absent at the start. A first draft allowed any delete below the trimmed history, and wrongly passed 813528 |
+| The sixth exception covers only a version whose content ends before the history | 836589, 918266, 11044030 | It also covers a delete from before the history that was pending when the copy matched entirely, or that is replayed | The delete is such a version; the old rule missed it when the key was still absent at the start. A first draft allowed any delete below the trimmed history, and wrongly passed 813528 |
 | Without a claim, any version from before the history may be a finding | | Not if its stored position dates it. In turn, foreign content under such a position must be overdue, and need not be a finding | Stricter for [K21](bugs/K21.md). The two records are equal byte for byte, and the checker derives the floor from the faults |
 | A first round dates a stall correctly | 9120550 | After a clock skew, `record_overdue` may be early until a rise is seen | Entries from before an agent's start are dated by wall clocks, so the check of lag ends there too. Only an `UNKNOWN` is excused |
 | Under `watermark: inferred`, the claim is the applier's true position | 227156, 547188, 755639, 769146, 9002630, 9034506 | A key that was below the reported watermark for `gap_timeout` may be a finding. Such seeds are counted, and fail a run above one in 15,000 | [K22's proof](bugs/K22.md) shows that no product meets the old rule for every seed. CI's seeds and the directed scenarios still allow none. **A run of many seeds is weaker than before,** so its summary states the count |
 | A confirmed key lacks the entry at its position | | Or that entry was undone and its content written again, all in a hole | The key is incorrect, and the [observations](hidden-versions.md#the-position-after-a-hole) equal those of a key that was not written |
 | The 8 s of a transient `UNKNOWN` count from the last other status | 11013462 | Also from the last `record_overdue` that a stall justifies | A failover during a stall had no allowance at all. Each unjustified stretch keeps its limit |
+| Every step forward restarts the 45 s after which a late key may be a finding | 7711718 | A return to a version that the gap had already reached does not | That is the rule of [stress-7](bugs/stress-7.md). The entry had been held below the watermark for 51 s, which is the first exception |

@@ -14,6 +14,7 @@ may be a dropped version. Without a claim it is `record_overdue`. Damage in plac
 **Proof for the rest.** The copy has no positions, or the key is unchanged since a snapshot. History A: key K was X before the
 history begins, and is Y now; the applier replays X and stalls. History B: K was never X, and somebody writes X by hand. In both,
 the source agent has only Y, and the copy's feed shows one write of X. P2 demands `MISSING` in B. A filter of dropped
-fingerprints would grow with the log, and lack the versions from before the installation.
+fingerprints would grow with the log, and lack the versions from before the installation. A replayed delete leaves no position
+either, and looks like a lost record (simulation seed 11044030).
 
 **Cost.** Without a watermark, a foreign record that carries such an old position is `record_overdue` instead of a finding.

@@ -84,7 +84,8 @@ final class OpeningChecker {
               && validUntil < Math.min(read.watermark(), judged.outcome().head());
       boolean mayLookLikeDamage =
           read.rows().get(key).isAbsent()
-              ? validUntil < startPosition || isRemovedByHiddenEntry(read, key)
+              ? validUntil < startPosition
+                  || isRemovedByHiddenEntry(read, key, isStored ? Positions.NONE : floor)
               : validUntil < Math.max(startPosition, findUndatedPosition(judged, floor))
                   && !isDatedByPosition(judged, key);
       boolean hasClaim = parameters.watermarkKind != WatermarkKind.NONE;
@@ -107,10 +108,14 @@ final class OpeningChecker {
     evidenceByLabel.put(judged.outcome().label(), evidence);
   }
 
-  private boolean isRemovedByHiddenEntry(StoreRead read, int key) {
-    Long position = read.removalPositionsByKey().get(key);
+  /** A replayed delete at or below {@code floor} is a version from before the history (K21). */
+  private boolean isRemovedByHiddenEntry(StoreRead read, int key, long floor) {
+    StoreRead.Removal removal = read.removalsByKey().get(key);
     BitSet positions = hiddenPositions.get(read.log());
-    return position != null && positions != null && positions.get(Math.toIntExact(position));
+    return removal != null
+        && (removal.isReplay()
+            ? removal.position() <= floor
+            : positions != null && positions.get(Math.toIntExact(removal.position())));
   }
 
   /** Without a watermark, a version that ends below this position is not in the history. */

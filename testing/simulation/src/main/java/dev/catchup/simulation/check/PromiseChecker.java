@@ -186,7 +186,8 @@ public final class PromiseChecker implements ClusterObserver {
   public void observeReply(Verdict verdict, long requestMillis) {
     lastReply = verdict;
     caughtUpReplyCount = verdict.status() == Status.CAUGHT_UP ? caughtUpReplyCount + 1 : 0;
-    boolean isExplained = verdict.status() != Status.UNKNOWN || isOverdueInStall(verdict, requestMillis);
+    boolean isExplained =
+        verdict.status() != Status.UNKNOWN || isOverdueInStall(verdict, requestMillis);
     lastKnownMillis = isExplained ? requestMillis : lastKnownMillis;
     Invariant.STATUS_UNKNOWN_HAS_CAUSE.check(
         requestMillis - lastKnownMillis < TRANSIENT_UNKNOWN_MILLIS

@@ -20,7 +20,7 @@ public final class CopyStore {
   private final Row[] rows;
   private final List<Change> changes = new ArrayList<>();
   private final BitSet lostKeys = new BitSet();
-  private final Map<Integer, Long> removalPositionsByKey = new HashMap<>();
+  private final Map<Integer, StoreRead.Removal> removalsByKey = new HashMap<>();
   private final GapOracle oracle;
   private long watermark = Positions.BEFORE_FIRST;
 
@@ -66,7 +66,7 @@ public final class CopyStore {
   /** Writes {@code row} as the applier does, for the entry at {@code position}. */
   void applyRow(int key, Row row, long position) {
     if (row.isAbsent() && !rows[key].isAbsent()) {
-      removalPositionsByKey.put(key, position);
+      removalsByKey.put(key, new StoreRead.Removal(position, position < rows[key].position()));
     }
     putRow(key, row);
   }
@@ -96,7 +96,7 @@ public final class CopyStore {
         log.getHead(),
         oracle.listMissingKeys(),
         (BitSet) lostKeys.clone(),
-        Map.copyOf(removalPositionsByKey));
+        Map.copyOf(removalsByKey));
   }
 
   private void writeRow(int key, Row row) {
@@ -106,7 +106,7 @@ public final class CopyStore {
       changes.add(new Change(key, row));
     }
     if (!row.isAbsent()) {
-      removalPositionsByKey.remove(key);
+      removalsByKey.remove(key);
     }
     rows[key] = row;
     oracle.evaluateKey(key, true);

@@ -21,6 +21,9 @@ public final class GapOracle {
      */
     long overdueSinceMillis = NO_GAP;
 
+    /** The highest {@code validUntil} since then. A return to it is no progress. */
+    long overdueValidUntil = Positions.NONE;
+
     /** A fault, not lag, is the cause if the key is not correct through this position. */
     long damagedThrough = Positions.NONE;
   }
@@ -71,6 +74,7 @@ public final class GapOracle {
     for (int key = 0; key < states.length; key++) {
       markDamaged(key, Positions.MAX);
       states[key].gapStartMillis = NO_GAP;
+      states[key].overdueValidUntil = Positions.NONE;
       evaluateKey(key, true);
     }
   }
@@ -99,7 +103,9 @@ public final class GapOracle {
   void evaluateKey(int key, boolean isCopyWrite) {
     KeyState state = states[key];
     long validUntil = source.getLog().findValidUntil(key, store.getRow(key), Positions.MAX);
-    if (isCopyWrite && (validUntil > state.validUntil || validUntil == Positions.MAX)) {
+    boolean isNewer = validUntil > Math.max(state.validUntil, state.overdueValidUntil);
+    if (isCopyWrite && (isNewer || validUntil == Positions.MAX)) {
+      state.overdueValidUntil = Positions.NONE;
       state.overdueSinceMillis = NO_GAP;
     }
     if (validUntil > state.validUntil) {
@@ -130,6 +136,7 @@ public final class GapOracle {
     if (state.overdueSinceMillis == NO_GAP) {
       state.overdueSinceMillis = scheduler.getMillis();
     }
+    state.overdueValidUntil = Math.max(state.overdueValidUntil, state.validUntil);
   }
 
   private boolean lacksOnlyCompactedEntries(int key) {

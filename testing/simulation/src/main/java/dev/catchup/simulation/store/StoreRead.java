@@ -13,7 +13,7 @@ import java.util.Map;
  * @param head the source's head at that instant
  * @param missingKeys the gaps that a fault has caused, or that have lasted for {@code gap_timeout}
  * @param lostKeys the keys that are absent because a fault has removed their records
- * @param removalPositionsByKey for each record that the applier has removed, the entry that did
+ * @param removalsByKey for each record that the applier has removed, the entry that did
  */
 public record StoreRead(
     long millis,
@@ -23,4 +23,7 @@ public record StoreRead(
     long head,
     BitSet missingKeys,
     BitSet lostKeys,
-    Map<Integer, Long> removalPositionsByKey) {}
+    Map<Integer, Removal> removalsByKey) {
+  /** The entry that removed a record; {@code isReplay} if it precedes that record's. */
+  public record Removal(long position, boolean isReplay) {}
+}
