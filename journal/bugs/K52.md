@@ -1,7 +1,7 @@
 # K52: a clock that steps back during a source agent's downtime understates lag
 
 - IDs: K52
-- Status: fixed
+- Status: impossible to fix across a reboot; fixed otherwise
 - Test: LaggingCopyTest.callsNoStoppedCopyCaughtUpAfterClockStepsBackDuringDowntime; SourceShardCodecTest.boundsCommitAgesByMonotonicClockIfWallClockSteppedBack
 
 Found by a model-run review. An entry that was 90 s old was restored as 60 s old, and a stopped copy could be `CAUGHT_UP`.

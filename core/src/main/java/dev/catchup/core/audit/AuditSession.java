@@ -229,6 +229,10 @@ public final class AuditSession {
     long watermark = findWatermark(snapshot, context, isThisHistory);
     long heldPosition =
         inference != null && isThisHistory ? snapshot.request().verifiedPosition() : Positions.NONE;
+    LostKeys lostKeys =
+        inference != null && isThisHistory
+            ? LostKeys.findKeys(source, policy.projection(), model, snapshot.overrides())
+            : LostKeys.NONE;
     CopyModel current =
         model != null ? model : createModel(watermark, heldPosition, context.head());
     model = current;
@@ -246,11 +250,7 @@ public final class AuditSession {
       current.setHeldRecord(override, true);
     }
     acceptRequest(snapshot.request(), current, isThisHistory);
-    if (inference != null && isThisHistory) {
-      for (KeyId key : inference.listLostKeys(snapshot.overrides())) {
-        sentStates.computeIfAbsent(key, _ -> new SentState()).wasRemoved = true;
-      }
-    }
+    lostKeys.markRemoved(sentStates, getKeyLimit(snapshot));
     Narrowing narrowing = new Narrowing(current, this::yieldLock);
     Round opened =
         new Round(snapshot, context, watermark, heldPosition, isLogTruncated, current, narrowing);
@@ -272,7 +272,8 @@ public final class AuditSession {
     if (current.isModelProven()) {
       return evaluateRound(current, false);
     }
-    long capacity = getKeyLimit(current) - differingCount - narrowing.getCorrectionCount();
+    long capacity =
+        getKeyLimit(current.snapshot()) - differingCount - narrowing.getCorrectionCount();
     long recordBudget = Math.min(capacity + GapLimits.OVERFLOW_SAMPLE_SIZE, answer.recordBudget());
     return recordBudget > 0
         ? narrowing.createQuery(recordBudget)
@@ -378,8 +379,8 @@ public final class AuditSession {
     return Math.max(source.getScopePosition(), current.model().getScope().getFirstPosition());
   }
 
-  private long getKeyLimit(Round current) {
-    return Math.min(keyShare.getAllowance(), current.snapshot().request().keyLimit());
+  private long getKeyLimit(Snapshot snapshot) {
+    return Math.min(keyShare.getAllowance(), snapshot.request().keyLimit());
   }
 
   /** Ends a round; {@code isAtKeyLimit} if narrowing has stopped for lack of capacity. */
@@ -410,7 +411,7 @@ public final class AuditSession {
             sentStates,
             sampledKeys,
             sequence,
-            getKeyLimit(current),
+            getKeyLimit(current.snapshot()),
             isProven);
     reporter.evaluateKeys(this::yieldLock);
     differingCount = reporter.getDifferingCount();

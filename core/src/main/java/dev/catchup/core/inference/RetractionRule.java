@@ -13,14 +13,23 @@ final class RetractionRule {
   private long lastApplierPosition = Positions.NONE;
   private long maxVerifiedPosition = Positions.NONE;
   private int riseCount;
+  private boolean hasLateWrite;
 
-  /** Must be called once per round; {@code verifiedPosition} may be {@link Positions#NONE}. */
+  /** Notes a write of no version above the watermark. A gap that is overwritten refutes nothing. */
+  void recordLateWrite() {
+    hasLateWrite = true;
+  }
+
+  /** Must precede the writes of each round, with the previous round's {@code verifiedPosition}. */
   boolean isRefuted(long applierPosition, long verifiedPosition) {
     if (applierPosition != lastApplierPosition || verifiedPosition >= applierPosition) {
       riseCount = 0;
-    } else if (verifiedPosition > maxVerifiedPosition && maxVerifiedPosition != Positions.NONE) {
+    } else if (hasLateWrite
+        && verifiedPosition > maxVerifiedPosition
+        && maxVerifiedPosition != Positions.NONE) {
       riseCount++;
     }
+    hasLateWrite = false;
     lastApplierPosition = applierPosition;
     maxVerifiedPosition = Math.max(maxVerifiedPosition, verifiedPosition);
     return riseCount >= MIN_RISE_COUNT;

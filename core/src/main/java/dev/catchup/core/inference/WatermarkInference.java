@@ -107,25 +107,6 @@ public final class WatermarkInference {
   }
 
   /**
-   * Lists the keys for which {@code writes} has the latest version directly before a removal. The
-   * copy agent reports a record so if it was written and removed within one round.
-   */
-  public List<KeyId> listLostKeys(List<StoredRecord> writes) {
-    List<KeyId> keys = new ArrayList<>();
-    for (int index = 1; index < writes.size(); index++) {
-      StoredRecord write = writes.get(index - 1);
-      if (writes.get(index).fingerprint() == Fingerprints.ABSENT
-          && write.fingerprint() != Fingerprints.ABSENT
-          && write.key().equals(writes.get(index).key())
-          && source.getLatestVersion(write.key(), projection).fingerprint()
-              == write.fingerprint()) {
-        keys.add(write.key());
-      }
-    }
-    return keys;
-  }
-
-  /**
    * Ends a round, and returns the watermark, which falls only by {@link RetractionRule}. While it
    * is below the history floor, the copy is not known to be past the start of the history.
    *
@@ -174,6 +155,7 @@ public final class WatermarkInference {
     KeyId key = write.key();
     if (version == null) {
       aligner.addWrite(key, null);
+      retraction.recordLateWrite();
       return;
     }
     newestWrittenPosition = Math.max(newestWrittenPosition, version.position());

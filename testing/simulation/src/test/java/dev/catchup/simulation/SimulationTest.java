@@ -31,7 +31,7 @@ class SimulationTest {
         910009, 958707, 11215, 502784, 516556, 526158, 553229, 559418, 527974, 544362, 7700343,
         7705175, 7707558, 7711325, 7717190, 7716090, 7719016, 101726, 102468, 4192, 18695, 20480,
         21019, 8001030, 8014280, 8003607, 813528, 9147727, 836589, 918266, 3003293, 9120550,
-        11000398, 11013462, 11041654, 7711718, 11044030
+        11000398, 11013462, 11041654, 7711718, 11044030, 11055001, 543761, 818188
       })
   void keepsEveryInvariantForEarlierFailures(long seed) {
     assertThat(Simulation.runSeed(seed, null).inferenceErrorCount()).isZero();
@@ -39,15 +39,9 @@ class SimulationTest {
 
   /** The copy's writes are those of an applier that has skipped entries: see K22's proof. */
   @ParameterizedTest
-  @ValueSource(longs = {227156, 547188, 755639, 769146, 9002630, 9034506})
+  @ValueSource(longs = {227156, 547188, 755639, 769146, 9002630, 9034506, 11054062})
   void countsAnInferredWatermarkThatIsAheadOfTheApplier(long seed) {
     assertThat(Simulation.runSeed(seed, null).inferenceErrorCount()).isOne();
-  }
-
-  @Test
-  @ExpectedToFail(value = "K36", withExceptions = AssertionError.class)
-  void reportsRemovalsBeyondTheKeyLimit() {
-    Simulation.runSeed(543761, null);
   }
 
   @Test
@@ -60,12 +54,6 @@ class SimulationTest {
   @ExpectedToFail(value = "simulation-4", withExceptions = AssertionError.class)
   void closesFindingOfExtraRecordThatIsRemovedAtSnapshot() {
     Simulation.runSeed(763431, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "K36", withExceptions = AssertionError.class)
-  void reportsRemovalWhileTableIsHalfFull() {
-    Simulation.runSeed(818188, null);
   }
 
   @Test
