@@ -1,7 +1,7 @@
 # K61: a snapshot near the WAL limit exceeds its read budget
 
 - IDs: K61
-- Status: fixed for the WAL of other tables; the table's own changes are a stated limit
+- Status: open, fixed for the WAL of other tables; the table's own changes are a stated limit
 - Test: PacedReadTest.keepsTheBudgetWhileTheServerWritesMoreWalThanTheSlotMayRetain
 
 Found by a model-run review of the code.

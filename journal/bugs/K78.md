@@ -2,7 +2,7 @@
 
 - IDs: K78
 - Status: fixed
-- Test: SourceSnapshotTest.keepsKindsAndPositionsOfFindings, ConcurrentWriterTest.matchesTheOracleAcrossRotationsScansAndKills
+- Test: SnapshotFindingTest.keepsKindsAndPositionsOfFindings, ConcurrentWriterTest.matchesTheOracleAcrossRotationsScansAndKills
 
 Found by a model-run review and one failed run.
 

@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql;
 
+import static dev.catchup.connector.postgresql.TestSources.listShards;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,13 +9,12 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
 import dev.catchup.connector.contract.MapOptions;
-import dev.catchup.connector.contract.RecordingSourceSink;
-import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
+import dev.catchup.connector.contract.source.SourceRecorder;
+import dev.catchup.connector.contract.source.SourceRecorder.ShardState;
 import dev.catchup.connector.postgresql.source.PostgresSource;
+import dev.catchup.connector.postgresql.source.PostgresSourceReader;
 import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.InvalidOptionException;
-import dev.catchup.spi.Source;
-import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 class PacedReadTest extends PipelineTestBase {
   private static final int ROWS_PER_MIB = 1024;
 
-  private final RecordingSourceSink sink = new RecordingSourceSink();
+  private final SourceRecorder sink = new SourceRecorder();
 
   private final FakeClock clock = new FakeClock();
 
@@ -36,7 +36,7 @@ class PacedReadTest extends PipelineTestBase {
   void pacesSnapshotAndVerificationAndStatesTheirProgress() throws Exception {
     insertRows(primary, 4);
 
-    try (SourceReader reader = openReader(4096)) {
+    try (PostgresSourceReader reader = openReader(4096)) {
       assertThat(sink.readToHead(reader, 0).entries).hasSize(9 + 4 * ROWS_PER_MIB);
       assertThat(clock.getElapsedTime()).isGreaterThan(Duration.ofSeconds(3));
       assertThat(sink.progressDetails)
@@ -111,9 +111,7 @@ class PacedReadTest extends PipelineTestBase {
 
     cluster.waitForUnknown(VIEW, "% of table t; the source's option " + ReadBudget.OPTION_NAME);
 
-    // Until the first audit of a new cluster, only reason_detail names the cause.
-    assertThat(cluster.fetchVerdict(VIEW).path("reason_detail").asString())
-        .startsWith("rebuilding: ");
+    assertThat(cluster.fetchVerdict(VIEW).path("reason").asString()).isEqualTo("rebuilding");
   }
 
   @Test
@@ -126,7 +124,7 @@ class PacedReadTest extends PipelineTestBase {
   /** Runs {@code command} early in a scan of 60 MiB, with max_retained_wal_mib=16. */
   private Duration scanDuring(String command) throws Exception {
     insertRows(primary, 60);
-    try (SourceReader reader = openReader(16)) {
+    try (PostgresSourceReader reader = openReader(16)) {
       // The clock stands still, so the scan stops where the budget ends.
       clock.setSleepEnabled(false);
       sink.readUntil(reader, () -> !sink.getShard(0).entries.isEmpty());
@@ -158,11 +156,11 @@ class PacedReadTest extends PipelineTestBase {
             .formatted(mibCount * ROWS_PER_MIB));
   }
 
-  private SourceReader openReader(int maxWalMib) throws IOException {
-    return configureSource(1, maxWalMib).openReader("reader", Set.of(0), Map.of());
+  private PostgresSourceReader openReader(int maxWalMib) throws IOException {
+    return configureSource(1, maxWalMib).openReader("reader", listShards(0), Map.of());
   }
 
-  private Source configureSource(int mibPerSecond, int maxWalMib) {
+  private PostgresSource configureSource(int mibPerSecond, int maxWalMib) {
     Map<String, Object> options =
         Map.of(
             "url",

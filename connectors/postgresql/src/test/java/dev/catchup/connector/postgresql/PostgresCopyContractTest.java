@@ -1,11 +1,12 @@
 package dev.catchup.connector.postgresql;
 
-import dev.catchup.connector.contract.CopyConnectorContract;
-import dev.catchup.connector.contract.CopyFixture;
 import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.contract.ServerProbe;
-import dev.catchup.spi.Copy;
+import dev.catchup.connector.contract.copy.CopyConnectorContract;
+import dev.catchup.connector.contract.copy.CopyFixture;
 import dev.catchup.spi.Field;
+import dev.catchup.spi.ViewDefinition;
+import dev.catchup.spi.copy.Copy;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -50,7 +51,8 @@ class PostgresCopyContractTest extends CopyConnectorContract {
     public Copy configureCopy(List<Field> fields) {
       Map<String, String> options =
           Map.of("url", proxy.getUrl(), "table", "t", "position_column", "position");
-      return new PostgresConnector().configure(new MapOptions(options), fields);
+      return new PostgresConnector()
+          .configure(new MapOptions(options), new ViewDefinition(fields, false, 1));
     }
 
     @Override

@@ -1,18 +1,20 @@
 package dev.catchup.connector.postgresql;
 
+import static dev.catchup.connector.postgresql.TestSources.SHARD;
+import static dev.catchup.connector.postgresql.TestSources.configureSource;
+import static dev.catchup.connector.postgresql.TestSources.listShards;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.catchup.connector.contract.MapOptions;
-import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
 import dev.catchup.connector.contract.ServerProbe;
+import dev.catchup.connector.contract.source.SourceRecorder.ShardState;
 import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.source.PostgresSource;
 import dev.catchup.connector.support.key.CompositeKeys;
 import dev.catchup.spi.InvalidKeyException;
-import dev.catchup.spi.Source;
-import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.source.SourceReader;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -20,7 +22,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -135,9 +136,7 @@ class PostgresSourceTest extends TableSourceContract {
   void advisesKeyForTableWithFullIdentity() throws Exception {
     server.createTable("a int");
     server.executeSql("ALTER TABLE t REPLICA IDENTITY FULL");
-    Source source =
-        new PostgresConnector()
-            .configure(new MapOptions(Map.of("url", server.getUrl(), "table", "t")));
+    PostgresSource source = configureSource(server.getUrl());
 
     assertThatThrownBy(source::checkStore)
         .hasMessageContaining("needs a primary key")
@@ -388,23 +387,25 @@ class PostgresSourceTest extends TableSourceContract {
       String columns, String row, String typedKey, String expectedKey, String invalidKey)
       throws Exception {
     server.createTable(columns);
-    Source source = getSource();
+    PostgresSource source = getSource();
     server.executeSql("INSERT INTO t VALUES " + row);
 
-    byte[] key = source.normalizeKey(Set.of(0), typedKey).get(0);
+    byte[] key = source.normalizeKey(listShards(0), typedKey).get(SHARD);
 
     assertThat(key).asString(UTF_8).isEqualTo(expectedKey);
     assertThat(readAndClose(Map.of()).entries)
         .containsExactly(
-            expectedKey + "=" + new String(source.readDocument(0, key, 0).orElseThrow(), UTF_8));
-    assertThatThrownBy(() -> source.normalizeKey(Set.of(0), invalidKey))
+            expectedKey
+                + "="
+                + new String(source.readDocument(SHARD, key, 0).orElseThrow(), UTF_8));
+    assertThatThrownBy(() -> source.normalizeKey(listShards(0), invalidKey))
         .isInstanceOf(InvalidKeyException.class)
         .hasMessageContaining("has the form <");
-    Map<String, String> keyColumns = source.splitKeys(List.of(expectedKey)).getFirst();
+    Map<String, String> keyColumns = source.splitKeys(SHARD, List.of(expectedKey)).getFirst();
     assertThat(CompositeKeys.joinValues(List.copyOf(keyColumns.values()))).isEqualTo(key);
     assertThat(keyColumns.keySet()).allMatch(columns::contains);
     server.executeSql("DELETE FROM t");
-    assertThat(source.readDocument(0, key, 0)).isEmpty();
+    assertThat(source.readDocument(SHARD, key, 0)).isEmpty();
   }
 
   @Test
@@ -421,9 +422,11 @@ class PostgresSourceTest extends TableSourceContract {
 
     assertThat(readChanges("UPDATE " + table + " SET \"*\" = 1"))
         .containsExactly("%={\"k?\":\"%\",\"a\\\"%d; --\":\"" + LARGE_TEXT + "\",\"*\":1}");
-    assertThat(getSource().readDocument(0, getSource().normalizeKey(Set.of(0), "%").get(0), 0))
+    assertThat(
+            getSource()
+                .readDocument(SHARD, getSource().normalizeKey(listShards(0), "%").get(SHARD), 0))
         .isPresent();
-    assertThat(getSource().readDocument(0, "_".getBytes(UTF_8), 0)).isEmpty();
+    assertThat(getSource().readDocument(SHARD, "_".getBytes(UTF_8), 0)).isEmpty();
   }
 
   @Test
@@ -446,7 +449,7 @@ class PostgresSourceTest extends TableSourceContract {
 
   private void assertRefusal(String expectedMessage) throws Exception {
     try (SourceReader reader = openReader(Map.of())) {
-      assertThatThrownBy(() -> reader.readEntries(sink, Duration.ofSeconds(1)))
+      assertThatThrownBy(() -> sink.readEntries(reader, Duration.ofSeconds(1)))
           .isInstanceOf(IOException.class)
           .hasMessageContaining(expectedMessage);
       await().until(() -> server.queryLong(SLOT_COUNT_QUERY) == 0);

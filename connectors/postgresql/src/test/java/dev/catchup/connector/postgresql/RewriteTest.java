@@ -1,16 +1,17 @@
 package dev.catchup.connector.postgresql;
 
+import static dev.catchup.connector.postgresql.TestSources.SHARD;
+import static dev.catchup.connector.postgresql.TestSources.listShards;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.catchup.connector.contract.MapOptions;
-import dev.catchup.connector.contract.RecordingSourceSink;
-import dev.catchup.spi.Source;
-import dev.catchup.spi.Source.ResumePoint;
-import dev.catchup.spi.SourceReader;
+import dev.catchup.connector.contract.source.SourceRecorder;
+import dev.catchup.connector.postgresql.source.PostgresSource;
+import dev.catchup.connector.postgresql.source.PostgresSourceReader;
+import dev.catchup.spi.source.ResumePoint;
+import dev.catchup.spi.source.SourceReader;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -19,12 +20,10 @@ class RewriteTest extends PipelineTestBase {
   @Test
   void keepsFormOfDocumentsAndTellsItFromThatOfNewSnapshot() throws Exception {
     primary.executeSql("ALTER TABLE t ADD c int DEFAULT 5");
-    Source source =
-        new PostgresConnector()
-            .configure(new MapOptions(Map.of("url", primary.getUrl(), "table", "t")));
-    RecordingSourceSink sink = new RecordingSourceSink();
-    try (SourceReader reader = source.openDurableReader("first", Set.of(0), Map.of());
-        SourceReader laterReader = source.openReader("second", Set.of(0), Map.of())) {
+    PostgresSource source = TestSources.configureSource(primary.getUrl());
+    SourceRecorder sink = new SourceRecorder();
+    try (PostgresSourceReader reader = source.openDurableReader("first", listShards(0), Map.of());
+        SourceReader laterReader = source.openReader("second", listShards(0), Map.of())) {
       ResumePoint earlierPoint = sink.readToHead(reader, 0).getResumePoint();
       String entry = sink.getShard(0).entries.getFirst();
 
@@ -32,11 +31,10 @@ class RewriteTest extends PipelineTestBase {
 
       ResumePoint point = sink.readToHead(reader, 0).getResumePoint();
       assertThat(sink.getShard(0).entries).hasSize(10).endsWith(entry);
-      assertThat(source.readDocument(0, "1".getBytes(UTF_8), point.position()))
+      assertThat(source.readDocument(SHARD, "1".getBytes(UTF_8), point.position()))
           .map(document -> "1=" + new String(document, UTF_8))
           .contains(entry);
-      ResumePoint otherPoint =
-          new RecordingSourceSink().readToHead(laterReader, 0).getResumePoint();
+      ResumePoint otherPoint = new SourceRecorder().readToHead(laterReader, 0).getResumePoint();
       assertThat(source.hasSameDocumentForm(earlierPoint, point)).isTrue();
       assertThat(source.hasSameDocumentForm(point, otherPoint)).isFalse();
     }
@@ -45,8 +43,9 @@ class RewriteTest extends PipelineTestBase {
   @Test
   void keepsHistoryThroughNewScaleOfColumnThatNoViewReads() throws Exception {
     primary.executeSql("ALTER TABLE t ADD c numeric(10, 2) DEFAULT 1");
-    RecordingSourceSink sink = new RecordingSourceSink();
-    try (SourceReader reader = configureSource().openReader("reader", Set.of(0), Map.of())) {
+    SourceRecorder sink = new SourceRecorder();
+    try (PostgresSourceReader reader =
+        configureSource().openReader("reader", listShards(0), Map.of())) {
       long snapshotPosition = sink.readToHead(reader, 0).compactedPosition;
 
       primary.executeSql("ALTER TABLE t ALTER c TYPE numeric(12, 4)");
@@ -98,8 +97,7 @@ class RewriteTest extends PipelineTestBase {
     cluster.assertNeverMissing(VIEW);
   }
 
-  private static Source configureSource() {
-    return new PostgresConnector()
-        .configure(new MapOptions(Map.of("url", primary.getUrl(), "table", "t")));
+  private static PostgresSource configureSource() {
+    return TestSources.configureSource(primary.getUrl());
   }
 }

@@ -1,21 +1,22 @@
 package dev.catchup.connector.postgresql;
 
+import static dev.catchup.connector.postgresql.TestSources.configureSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.postgresql.copy.PostgresCopy;
 import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.server.WalBudget;
+import dev.catchup.connector.postgresql.source.PostgresSource;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.Copy;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
-import dev.catchup.spi.Source;
 import dev.catchup.spi.ViewDefinition;
 import java.io.ByteArrayOutputStream;
 import java.io.InterruptedIOException;
@@ -167,8 +168,9 @@ class ServerSafetyTest {
   @Test
   void warnsOfToastValuesThatEvictSharedBuffers() throws Exception {
     MapOptions options = new MapOptions(Map.of("url", primary.getUrl(), "table", "t"));
-    Source source = new PostgresConnector().configure(options);
-    Copy copy = new PostgresConnector().configure(options, List.of());
+    PostgresSource source = new PostgresConnector().configure(options, 1);
+    PostgresCopy copy =
+        new PostgresConnector().configure(options, new ViewDefinition(List.of(), false, 1));
     primary.executeSql(
         "INSERT INTO t SELECT i, repeat('x', 1000) FROM generate_series(1, 16000) i");
     assertThat(source.checkStore()).noneMatch(note -> note.contains("shared_buffers"));
@@ -213,10 +215,7 @@ class ServerSafetyTest {
     Handler handler = new StreamHandler(log, new SimpleFormatter());
     Logger.getLogger("").addHandler(handler);
     try {
-      assertThatThrownBy(
-              () ->
-                  new PostgresConnector()
-                      .configure(new MapOptions(Map.of("url", url, "table", "t"))))
+      assertThatThrownBy(() -> configureSource(url))
           .isInstanceOf(InvalidOptionException.class)
           .hasMessageNotContaining("hunter2");
     } finally {

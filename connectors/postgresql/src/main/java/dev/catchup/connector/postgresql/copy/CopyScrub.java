@@ -1,7 +1,7 @@
 package dev.catchup.connector.postgresql.copy;
 
 import dev.catchup.connector.postgresql.integrity.IntegrityScrub;
-import dev.catchup.spi.CopyReader.ScrubStep;
+import dev.catchup.spi.copy.Scrub;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -31,14 +31,14 @@ final class CopyScrub {
     this.integrity = integrity;
   }
 
-  ScrubStep scrubStorage(long maxByteCount) throws IOException {
+  Scrub.Step scrubStorage(long maxByteCount) throws IOException {
     if (tables.stream().noneMatch(CopyTable::isFollowing)) {
       return waitForFeed();
     }
     if (!hasReadRows) {
-      ScrubStep step = scrubRows(maxByteCount);
+      Scrub.Step step = scrubRows(maxByteCount);
       hasReadRows = step.isPassComplete();
-      return new ScrubStep(step.readByteCount(), step.passByteCount(), false);
+      return new Scrub.Step(step.readByteCount(), step.passByteCount(), false);
     }
     long byteCount = 0;
     Optional<String> tableName = integrity.findCurrentTable();
@@ -48,7 +48,7 @@ final class CopyScrub {
       byteCount = checkIntegrity(tableName.get(), maxByteCount);
     }
     hasReadRows = integrity.findCurrentTable().isPresent();
-    return new ScrubStep(byteCount, sumByteCounts(), !hasReadRows, integrity.getCoverage());
+    return new Scrub.Step(byteCount, sumByteCounts(), !hasReadRows, integrity.getCoverage());
   }
 
   private long checkIntegrity(String tableName, long maxByteCount) throws IOException {
@@ -66,18 +66,18 @@ final class CopyScrub {
     }
   }
 
-  private ScrubStep scrubRows(long maxByteCount) throws IOException {
+  private Scrub.Step scrubRows(long maxByteCount) throws IOException {
     if (remainingTables.isEmpty()) {
       remainingTables.addAll(tables);
     }
     for (int count = remainingTables.size(); count > 0; count--) {
       CopyTable table = remainingTables.getFirst();
-      ScrubStep step = runStep(table, maxByteCount);
+      Scrub.Step step = runStep(table, maxByteCount);
       if (step.isPassComplete() || step.readByteCount() == 0) {
         remainingTables.removeFirst();
       }
       if (step.isPassComplete() || step.readByteCount() > 0) {
-        return new ScrubStep(step.readByteCount(), sumByteCounts(), remainingTables.isEmpty());
+        return new Scrub.Step(step.readByteCount(), sumByteCounts(), remainingTables.isEmpty());
       }
       // The end of its pass waits for the feed, and the other tables are read meanwhile.
       remainingTables.add(table);
@@ -85,19 +85,19 @@ final class CopyScrub {
     return waitForFeed();
   }
 
-  private ScrubStep runStep(CopyTable table, long maxByteCount) throws IOException {
+  private Scrub.Step runStep(CopyTable table, long maxByteCount) throws IOException {
     // A table that keeps failing must not leave the others overdue. Alone, it is spared a new scan.
-    ScrubStep step = table.scrubTable(maxByteCount, tables.size() > 1);
+    Scrub.Step step = table.scrubTable(maxByteCount, tables.size() > 1);
     if (step == null) {
-      return new ScrubStep(0, 0, true);
+      return new Scrub.Step(0, 0, true);
     }
     byteCountsByTable.put(table, step.passByteCount());
     return step;
   }
 
-  private ScrubStep waitForFeed() {
+  private Scrub.Step waitForFeed() {
     LockSupport.parkNanos(POLL_INTERVAL_NANOS);
-    return new ScrubStep(0, sumByteCounts(), false);
+    return new Scrub.Step(0, sumByteCounts(), false);
   }
 
   private long sumByteCounts() {

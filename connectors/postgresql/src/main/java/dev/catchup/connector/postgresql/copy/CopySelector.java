@@ -2,8 +2,8 @@ package dev.catchup.connector.postgresql.copy;
 
 import dev.catchup.connector.postgresql.table.Column;
 import dev.catchup.connector.postgresql.table.TableSchema;
-import dev.catchup.connector.postgresql.table.ValueConversion;
 import dev.catchup.connector.support.key.RecordLayout;
+import dev.catchup.connector.support.value.ValueConversion;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.Positions;

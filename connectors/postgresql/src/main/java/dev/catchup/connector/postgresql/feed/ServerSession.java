@@ -16,6 +16,7 @@ import dev.catchup.connector.postgresql.toast.EarlierValues;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * connection and its feed. Confined to one thread.
  */
 public final class ServerSession implements AutoCloseable {
+  /** The time between two reads of the head while a poll waits for a change. */
+  public static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerSession.class);
   private static final long SETTINGS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 

@@ -23,8 +23,8 @@ import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.connector.postgresql.toast.OmittedValues;
 import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.CopyReader.ScrubStep;
 import dev.catchup.spi.Positions;
+import dev.catchup.spi.copy.Scrub;
 import java.io.IOException;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -212,9 +212,9 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
   }
 
   /** Like {@link #scrubTable}, but throws at once for damage. */
-  public ScrubStep runVerificationStep(long maxByteCount, int fetchByteCount, RowListener listener)
+  public Scrub.Step runVerificationStep(long maxByteCount, int fetchByteCount, RowListener listener)
       throws IOException {
-    ScrubStep step = scrubTable(maxByteCount, fetchByteCount, listener);
+    Scrub.Step step = scrubTable(maxByteCount, fetchByteCount, listener);
     checkDamage();
     isCheckingKeys &= scrubber.needsVerification();
     return step;
@@ -241,7 +241,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
    * Damage that this finds makes the next {@link #readStatus} require a snapshot. May be called on
    * another thread only if the follower took a snapshot and {@code listener} refuses other columns.
    */
-  public ScrubStep scrubTable(long maxByteCount, int fetchByteCount, RowListener listener)
+  public Scrub.Step scrubTable(long maxByteCount, int fetchByteCount, RowListener listener)
       throws IOException {
     return scrubber.scrubTable(
         maxByteCount,

@@ -8,7 +8,7 @@ import dev.catchup.connector.postgresql.table.Relations;
 import dev.catchup.connector.postgresql.table.SchemaReader;
 import dev.catchup.connector.postgresql.table.SchemaSignature;
 import dev.catchup.connector.postgresql.table.TableSchema;
-import dev.catchup.spi.SourceSink;
+import dev.catchup.spi.source.HeadCondition;
 import java.io.IOException;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -54,7 +54,7 @@ final class UnloggedChanges {
     scannedOids = schema.relations().oids();
   }
 
-  /** See {@link SourceSink#setUnloggedChanges}. */
+  /** See {@link HeadCondition.UnloggedChanges}. */
   Map<String, Long> getPositions() {
     return Map.copyOf(positionsByColumn);
   }
@@ -97,7 +97,8 @@ final class UnloggedChanges {
   }
 
   void recordRows() throws SQLException {
-    positionsByColumn.put(SourceSink.ALL_MEMBERS, session.readStatus().insertPosition());
+    positionsByColumn.put(
+        HeadCondition.UnloggedChanges.ALL_MEMBERS, session.readStatus().insertPosition());
   }
 
   /** The feed's earlier writes to a relation that is attached by now count as the table's. */

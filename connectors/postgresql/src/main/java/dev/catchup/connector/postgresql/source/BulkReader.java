@@ -2,7 +2,8 @@ package dev.catchup.connector.postgresql.source;
 
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.support.pacing.ReadBudget;
-import dev.catchup.spi.SourceSink;
+import dev.catchup.spi.ShardProblem;
+import dev.catchup.spi.source.SourceBatch;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -34,7 +35,7 @@ final class BulkReader {
   }
 
   /** Needs the snapshot lock. */
-  void continueSnapshots(Duration timeout, SourceSink sink) throws InterruptedIOException {
+  void continueSnapshots(Duration timeout, SourceBatch batch) throws InterruptedIOException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Deque<SourceTable> waiting =
         tables.stream()
@@ -48,10 +49,12 @@ final class BulkReader {
       }
     }
     for (SourceTable table : waiting.stream().skip(1).toList()) {
-      sink.markRebuilding(
-          table.getShard(),
-          "it reads the tables of a server in turn, now %s; the source's option %s limits the speed"
-              .formatted(waiting.getFirst().getLocation().name(), ReadBudget.OPTION_NAME));
+      batch
+          .getShard(table.getShard())
+          .setProblem(
+              ShardProblem.rebuilding(
+                  "it reads the tables of a server in turn, now %s; the source's option %s limits the speed"
+                      .formatted(waiting.getFirst().getLocation().name(), ReadBudget.OPTION_NAME)));
     }
   }
 

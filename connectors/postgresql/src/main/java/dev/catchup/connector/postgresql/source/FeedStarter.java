@@ -4,14 +4,13 @@ import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.follow.FollowerState;
 import dev.catchup.connector.postgresql.follow.PendingSnapshot;
 import dev.catchup.connector.postgresql.follow.TableFollower;
-import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.stream.FeedRouter;
 import dev.catchup.connector.postgresql.stream.TableChannel;
 import dev.catchup.connector.postgresql.table.InitialValues;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.Positions;
-import dev.catchup.spi.Source.ResumePoint;
-import dev.catchup.spi.TransferResult;
+import dev.catchup.spi.source.ResumePoint;
+import dev.catchup.spi.source.TransferResult;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -50,7 +49,7 @@ final class FeedStarter {
   private @Nullable TableChannel transferChannel;
 
   private @Nullable PendingSnapshot snapshot;
-  private ScanPacer pacer = ScanPacer.UNLIMITED;
+  private @Nullable SnapshotPacer pacer;
 
   /** The slot must keep the commits above it until the shard has a checkpoint. */
   private long startPosition = Positions.MAX;
@@ -129,8 +128,7 @@ final class FeedStarter {
     transferChannel = channel;
     startPosition = channel.getStartPosition();
     String historyId = session.formatHistoryId(channel.getRootOid());
-    TransferResult result =
-        listener.sink().requestTransfer(listener.shard(), historyId, startPosition);
+    TransferResult result = listener.shard().requestTransfer(historyId, startPosition);
     if (result instanceof TransferResult.Pending) {
       return null;
     }
@@ -152,12 +150,13 @@ final class FeedStarter {
   /** Returns null if the scan needs another call. Needs the snapshot lock. */
   @Nullable TableFollower continueSnapshot(Duration timeout, SourceListener listener)
       throws SQLException, IOException {
-    if (snapshot == null) {
+    if (snapshot == null || pacer == null) {
       snapshot = new PendingSnapshot(listener.session());
       pacer = new SnapshotPacer(listener, policy);
       resumePoint = null;
       needsSnapshot = false;
     }
+    pacer.setListener(listener);
     TableFollower follower = snapshot.continueSnapshot(timeout, pacer, listener);
     if (follower != null) {
       // The first checkpoint follows all that the channel has.

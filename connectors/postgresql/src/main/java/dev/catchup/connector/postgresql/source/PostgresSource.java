@@ -18,9 +18,16 @@ import dev.catchup.connector.support.key.CompositeKeys;
 import dev.catchup.connector.support.pacing.PacingClock;
 import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.Options;
-import dev.catchup.spi.Source;
-import dev.catchup.spi.Source.ResumePoint;
-import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.StoreCheck;
+import dev.catchup.spi.source.BudgetedSource;
+import dev.catchup.spi.source.CredentialReload;
+import dev.catchup.spi.source.DocumentLookup;
+import dev.catchup.spi.source.KeyFormat;
+import dev.catchup.spi.source.LogRetention;
+import dev.catchup.spi.source.ResumePoint;
+import dev.catchup.spi.source.Source;
+import dev.catchup.spi.source.SourceReader;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -35,7 +42,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Tables of one database, each of which is a shard. */
-public final class PostgresSource implements Source {
+public final class PostgresSource
+    implements Source,
+        LogRetention,
+        DocumentLookup,
+        KeyFormat,
+        BudgetedSource,
+        CredentialReload,
+        StoreCheck {
   public static final String STANDBY_URL = "standby_url";
 
   /** The system ID, the timeline and the table's OID. */
@@ -120,21 +134,26 @@ public final class PostgresSource implements Source {
   }
 
   @Override
-  public SourceReader openReader(
-      String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
+  public PostgresSourceReader openReader(
+      String readerName, Set<ShardId> shards, Map<ShardId, ResumePoint> resumePoints) {
     return createReader("", shards, resumePoints);
   }
 
   @Override
-  public SourceReader openDurableReader(
-      String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
+  public PostgresSourceReader openDurableReader(
+      String readerName, Set<ShardId> shards, Map<ShardId, ResumePoint> resumePoints) {
     return createReader(readerName, shards, resumePoints);
   }
 
   @Override
-  public SourceReader openBackfillReader(String readerName, Set<Integer> shards) {
+  public SourceReader openBackfillReader(String readerName, Set<ShardId> shards) {
     return new BackfillReader(
         sharedFeed, createTables(shards, Map.of(), sharedFeed), scrubPolicy, qualifier);
+  }
+
+  @Override
+  public boolean overwritesKeysAcrossShards() {
+    return false;
   }
 
   @Override
@@ -170,7 +189,8 @@ public final class PostgresSource implements Source {
   }
 
   @Override
-  public Optional<byte[]> readDocument(int shard, byte[] key, long position) throws IOException {
+  public Optional<byte[]> readDocument(ShardId shard, byte[] key, long position)
+      throws IOException {
     return database.runQueries(
         connection ->
             RowLookup.readRecord(connection, readSchema(connection, shard), key).stream()
@@ -179,9 +199,9 @@ public final class PostgresSource implements Source {
   }
 
   @Override
-  public Map<Integer, byte[]> normalizeKey(Set<Integer> shards, String typedKey)
+  public Map<ShardId, byte[]> normalizeKey(Set<ShardId> shards, String typedKey)
       throws IOException {
-    Map<Integer, String> namesByShard = Maps.toMap(shards, shard -> getTable(shard).name());
+    Map<ShardId, String> namesByShard = Maps.toMap(shards, shard -> getTable(shard).name());
     return database.runQueries(
         connection -> KeyNormalizer.normalizeKey(connection, namesByShard, typedKey));
   }
@@ -192,12 +212,7 @@ public final class PostgresSource implements Source {
   }
 
   @Override
-  public List<Map<String, String>> splitKeys(List<String> keys) throws IOException {
-    return splitKeys(tables.firstKey(), keys);
-  }
-
-  @Override
-  public List<Map<String, String>> splitKeys(int shard, List<String> keys) throws IOException {
+  public List<Map<String, String>> splitKeys(ShardId shard, List<String> keys) throws IOException {
     List<String> names =
         database.runQueries(connection -> readSchema(connection, shard)).listKeyNames();
     return keys.stream().map(key -> CompositeKeys.nameValues(key, names)).toList();
@@ -234,8 +249,8 @@ public final class PostgresSource implements Source {
     return notes;
   }
 
-  private SourceReader createReader(
-      String durableName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
+  private PostgresSourceReader createReader(
+      String durableName, Set<ShardId> shards, Map<ShardId, ResumePoint> resumePoints) {
     for (ResumePoint point : resumePoints.values()) {
       Matcher historyId = HISTORY_ID.matcher(point.historyId());
       if (historyId.matches()) {
@@ -252,7 +267,7 @@ public final class PostgresSource implements Source {
   }
 
   private List<SourceTable> createTables(
-      Set<Integer> shards, Map<Integer, ResumePoint> resumePoints, SharedFeed feed) {
+      Set<ShardId> shards, Map<ShardId, ResumePoint> resumePoints, SharedFeed feed) {
     return shards.stream()
         .sorted()
         .map(
@@ -284,13 +299,13 @@ public final class PostgresSource implements Source {
         qualifier);
   }
 
-  private TableSchema readSchema(Connection connection, int shard)
+  private TableSchema readSchema(Connection connection, ShardId shard)
       throws SQLException, IOException {
     TableSchema schema = SchemaReader.readSchema(connection, getTable(shard).name(), "");
     return sharedFeed.getInitialValues(shard).get().selectColumns(schema);
   }
 
-  private TableLocation getTable(int shard) {
-    return requireNonNull(tables.get(shard), "the shard is not on this server");
+  private TableLocation getTable(ShardId shard) {
+    return requireNonNull(tables.get(shard.number()), "the shard is not on this server");
   }
 }

@@ -6,6 +6,7 @@ import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.stream.FeedRouter;
 import dev.catchup.connector.support.pacing.PacingClock;
 import dev.catchup.connector.support.pacing.ReadBudget;
+import dev.catchup.spi.ShardProblem;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,7 +20,7 @@ final class SnapshotPacer implements ScanPacer {
   private static final long MAX_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int FETCHES_PER_SECOND = 64;
 
-  private final SourceListener listener;
+  private SourceListener listener;
   private final ReadBudget budget;
   private final PacingClock clock;
   private long progressNanos;
@@ -30,6 +31,11 @@ final class SnapshotPacer implements ScanPacer {
     budget = policy.getBudget();
     clock = policy.getClock();
     progressNanos = clock.readNanos();
+  }
+
+  /** Each read has its own listener. */
+  void setListener(SourceListener newListener) {
+    listener = newListener;
   }
 
   @Override
@@ -55,8 +61,8 @@ final class SnapshotPacer implements ScanPacer {
       progressNanos = clock.readNanos();
       String subject = "table " + listener.session().getTable().name();
       listener
-          .sink()
-          .markRebuilding(listener.shard(), budget.describeProgress(subject, readFraction));
+          .shard()
+          .setProblem(ShardProblem.rebuilding(budget.describeProgress(subject, readFraction)));
     }
     ServerSession server = listener.session().getServer();
     FeedRouter router = server.getRouter();

@@ -2,10 +2,11 @@ package dev.catchup.connector.postgresql.source;
 
 import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.follow.TableFollower;
-import dev.catchup.connector.postgresql.table.SnapshotBackoff;
+import dev.catchup.connector.support.pacing.Backoff;
 import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.CopyReader.ScrubStep;
+import dev.catchup.spi.ShardProblem;
+import dev.catchup.spi.copy.Scrub;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ final class SourceScrubSchedule {
 
   private final TableFollower follower;
   private final ScrubPolicy policy;
-  private final SnapshotBackoff backoff = new SnapshotBackoff();
+  private final Backoff backoff = new Backoff();
   private long dueNanos;
   private Duration period;
   private boolean isInPass;
@@ -60,10 +61,10 @@ final class SourceScrubSchedule {
       if (policy.getBudget().isExhausted()) {
         String subject = "table %s to verify it".formatted(follower.getSchema().name());
         listener
-            .sink()
-            .markRebuilding(
-                listener.shard(),
-                policy.getBudget().describeProgress(subject, follower.getScrubFraction()));
+            .shard()
+            .setProblem(
+                ShardProblem.rebuilding(
+                    policy.getBudget().describeProgress(subject, follower.getScrubFraction())));
         return false;
       }
       long byteCount =
@@ -129,7 +130,7 @@ final class SourceScrubSchedule {
         isInPass = true;
         passStartNanos = startNanos;
       }
-      ScrubStep step = follower.scrubTable(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener);
+      Scrub.Step step = follower.scrubTable(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener);
       failure = null;
       if (step.isPassComplete()) {
         isInPass = false;

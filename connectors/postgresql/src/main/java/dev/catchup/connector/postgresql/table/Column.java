@@ -1,6 +1,7 @@
 package dev.catchup.connector.postgresql.table;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.catchup.connector.support.value.ValueConversion;
 import org.jspecify.annotations.Nullable;
 
 /**

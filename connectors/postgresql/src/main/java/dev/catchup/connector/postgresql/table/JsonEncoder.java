@@ -2,6 +2,8 @@ package dev.catchup.connector.postgresql.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.catchup.connector.support.value.TypeFamily;
+import dev.catchup.connector.support.value.ValueConversion;
 import dev.catchup.spi.JsonNull;
 import dev.catchup.spi.SourceSchema;
 import java.io.ByteArrayOutputStream;

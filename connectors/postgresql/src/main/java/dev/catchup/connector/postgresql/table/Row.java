@@ -7,6 +7,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Utf8;
 import dev.catchup.connector.support.key.CompositeKeys;
+import dev.catchup.connector.support.value.MalformedText;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.copy.Watermark;
+import dev.catchup.spi.copy.Watermarks;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -33,7 +36,7 @@ final class SlotQuery implements WatermarkQuery {
   }
 
   @Override
-  public Map<Integer, Long> queryWatermarks(Connection connection, Set<Integer> shards)
+  public Watermarks queryWatermarks(Connection connection, Set<ShardId> shards)
       throws SQLException, IOException {
     try (PreparedStatement statement = connection.prepareStatement(QUERY)) {
       statement.setString(1, slotName);
@@ -52,7 +55,8 @@ final class SlotQuery implements WatermarkQuery {
       }
       long position = result.getLong(1);
       // The LSN is null while the slot is being created.
-      return result.wasNull() ? Map.of() : Maps.toMap(shards, _ -> position);
+      return new Watermarks(
+          result.wasNull() ? Map.of() : Maps.toMap(shards, _ -> Watermark.of(position)), Map.of());
     }
   }
 }

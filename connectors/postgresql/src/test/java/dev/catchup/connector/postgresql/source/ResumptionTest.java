@@ -1,5 +1,8 @@
 package dev.catchup.connector.postgresql.source;
 
+import static dev.catchup.connector.postgresql.TestSources.SHARD;
+import static dev.catchup.connector.postgresql.TestSources.configureSource;
+import static dev.catchup.connector.postgresql.TestSources.listShards;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,16 +11,14 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
 import com.google.common.io.Resources;
 import dev.catchup.connector.contract.MapOptions;
-import dev.catchup.connector.contract.RecordingSourceSink;
+import dev.catchup.connector.contract.source.SourceRecorder;
 import dev.catchup.connector.postgresql.PostgresConnector;
 import dev.catchup.connector.postgresql.TestServer;
 import dev.catchup.connector.postgresql.feed.LastCommit;
 import dev.catchup.connector.postgresql.follow.FollowerState;
-import dev.catchup.spi.Source;
-import dev.catchup.spi.Source.ResumePoint;
-import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.ResumePoint;
 import java.util.Map;
-import java.util.Set;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
 class ResumptionTest {
   private static TestServer server;
 
-  private final RecordingSourceSink sink = new RecordingSourceSink();
+  private final SourceRecorder sink = new SourceRecorder();
 
   @BeforeAll
   static void startServer() throws Exception {
@@ -71,7 +72,7 @@ class ResumptionTest {
     for (boolean isStopped : new boolean[] {false, true}) {
       createPartitionedTable();
       ResumePoint point;
-      try (SourceReader reader = openReader(Map.of())) {
+      try (PostgresSourceReader reader = openReader(Map.of())) {
         point = sink.readToHead(reader, 0).getResumePoint();
         server.executeSql(commands.split(";"));
         if (!isStopped) {
@@ -88,7 +89,7 @@ class ResumptionTest {
   void tellsKnownAttachmentFromRepeatedOneWhateverItsTransactionId() throws Exception {
     createPartitionedTable();
     ResumePoint point;
-    try (SourceReader reader = openReader(Map.of())) {
+    try (PostgresSourceReader reader = openReader(Map.of())) {
       point = sink.readToHead(reader, 0).getResumePoint();
     }
     point =
@@ -107,11 +108,12 @@ class ResumptionTest {
     server.executeSql(
         "CREATE TABLE s0 (id int PRIMARY KEY); CREATE TABLE s1 (id int PRIMARY KEY)",
         "CREATE TABLE s2 (id int PRIMARY KEY); CREATE PUBLICATION former FOR TABLE s0, s1");
-    Source source =
+    PostgresSource source =
         new PostgresConnector()
             .configure(new MapOptions(Map.of("url", server.getUrl(), "table", "s{shard}")), 3);
     Map<Integer, ResumePoint> formerPoints;
-    try (SourceReader reader = source.openDurableReader("agent", Set.of(0, 1), Map.of())) {
+    try (PostgresSourceReader reader =
+        source.openDurableReader("agent", listShards(0, 1), Map.of())) {
       formerPoints =
           Map.of(
               0,
@@ -120,8 +122,9 @@ class ResumptionTest {
               sink.readToHead(reader, 1).getResumePoint());
     }
     server.executeSql("INSERT INTO s1 VALUES (1)", "CREATE PUBLICATION wider FOR TABLE s0, s1, s2");
-    RecordingSourceSink lostSink = new RecordingSourceSink();
-    try (SourceReader reader = source.openDurableReader("agent", Set.of(0, 1, 2), formerPoints)) {
+    SourceRecorder lostSink = new SourceRecorder();
+    try (PostgresSourceReader reader =
+        source.openDurableReader("agent", listShards(0, 1, 2), ShardId.indexById(formerPoints))) {
       lostSink.readUntil(reader, () -> lostSink.getShard(0).isCheckpointRequested);
     }
     ResumePoint switchedPoint = lostSink.getShard(0).getResumePoint();
@@ -133,15 +136,17 @@ class ResumptionTest {
     var firstState = sink.getShard(0);
     var secondState = sink.getShard(1);
 
-    try (SourceReader reader =
+    try (PostgresSourceReader reader =
         source.openDurableReader(
-            "agent", Set.of(0, 1, 2), Map.of(0, switchedPoint, 1, formerPoints.get(1)))) {
+            "agent",
+            listShards(0, 1, 2),
+            Map.of(SHARD, switchedPoint, ShardId.of(1), formerPoints.get(1)))) {
       assertThat(sink.readToHead(reader, 0)).isSameAs(firstState);
       assertThat(sink.readToHead(reader, 1)).isSameAs(secondState);
       assertThat(firstState.entries).containsExactly("2={\"id\":2}");
       assertThat(secondState.entries).containsExactly("1={\"id\":1}", "3={\"id\":3}");
 
-      reader.acknowledge(1, secondState.getResumePoint());
+      reader.acknowledge(ShardId.of(1), secondState.getResumePoint());
       assertThat(sink.readToHead(reader, 2).entries).isEmpty();
     }
   }
@@ -153,7 +158,7 @@ class ResumptionTest {
     Logger logger = (Logger) LoggerFactory.getLogger(PostgresSourceReader.class);
     appender.start();
     logger.addAppender(appender);
-    try (SourceReader reader = openReader(Map.of())) {
+    try (PostgresSourceReader reader = openReader(Map.of())) {
       sink.readToHead(reader, 0);
     }
     logger.detachAppender(appender);
@@ -178,7 +183,7 @@ class ResumptionTest {
 
     ResumeToken token = ResumeToken.parseToken(text.strip());
 
-    try (SourceReader reader = openReader(Map.of())) {
+    try (PostgresSourceReader reader = openReader(Map.of())) {
       assertThat(
               token.hasSameColumns(
                   ResumeToken.parseToken(sink.readToHead(reader, 0).getResumePoint().token())))
@@ -217,15 +222,15 @@ class ResumptionTest {
 
   private FollowerState resumeTable(ResumePoint point) throws Exception {
     var shard = sink.getShard(0);
-    try (SourceReader reader = openReader(Map.of(0, point))) {
+    try (PostgresSourceReader reader = openReader(Map.of(0, point))) {
       assertThat(sink.readToHead(reader, 0)).as("the continued history").isSameAs(shard);
     }
     return ResumeToken.parseToken(shard.getResumePoint().token()).state();
   }
 
-  private static SourceReader openReader(Map<Integer, ResumePoint> points) throws Exception {
-    return new PostgresConnector()
-        .configure(new MapOptions(Map.of("url", server.getUrl(), "table", "t")))
-        .openDurableReader("agent", Set.of(0), points);
+  private static PostgresSourceReader openReader(Map<Integer, ResumePoint> points)
+      throws Exception {
+    return configureSource(server.getUrl())
+        .openDurableReader("agent", listShards(0), ShardId.indexById(points));
   }
 }

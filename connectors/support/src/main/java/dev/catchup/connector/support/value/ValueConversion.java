@@ -1,8 +1,7 @@
-package dev.catchup.connector.postgresql.table;
+package dev.catchup.connector.support.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.CharMatcher;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -120,7 +119,11 @@ public sealed interface ValueConversion {
     }
 
     private static String removePadding(String text) {
-      return CharMatcher.is(' ').trimTrailingFrom(text);
+      int end = text.length();
+      while (end > 0 && text.charAt(end - 1) == ' ') {
+        end--;
+      }
+      return text.substring(0, end);
     }
   }
 

@@ -1,4 +1,4 @@
-package dev.catchup.connector.postgresql.table;
+package dev.catchup.connector.support.value;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,16 +8,16 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 
 /**
- * Represents bytes that are no UTF-8, which only a database in SQL_ASCII has. Each gets its own
+ * Represents bytes that are no UTF-8, as in a PostgreSQL database in SQL_ASCII. Each gets its own
  * character, so values stay distinct.
  */
-final class MalformedText {
+public final class MalformedText {
   /** In the Private Use Area. */
   private static final int ESCAPE_BASE = 0xF700;
 
   private MalformedText() {}
 
-  static byte[] escapeBytes(byte[] value) {
+  public static byte[] escapeBytes(byte[] value) {
     ByteBuffer input = ByteBuffer.wrap(value);
     CharBuffer text = CharBuffer.allocate(value.length);
     CharsetDecoder decoder = UTF_8.newDecoder();
@@ -27,11 +27,11 @@ final class MalformedText {
     return text.flip().toString().getBytes(UTF_8);
   }
 
-  static boolean hasEscapes(String text) {
+  public static boolean hasEscapes(String text) {
     return text.chars().anyMatch(MalformedText::isEscape);
   }
 
-  static byte[] restoreBytes(String text) {
+  public static byte[] restoreBytes(String text) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     for (int codePoint : text.codePoints().toArray()) {
       if (isEscape(codePoint)) {

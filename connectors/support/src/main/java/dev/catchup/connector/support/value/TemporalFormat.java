@@ -1,13 +1,18 @@
-package dev.catchup.connector.postgresql.table;
+package dev.catchup.connector.support.value;
 
 import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.Period;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Converts a publisher's text forms to those of an agent's connection. Other text is unchanged. */
+/**
+ * Converts PostgreSQL's default text forms to those of {@link CanonicalTime}. Other text is
+ * unchanged.
+ */
 final class TemporalFormat {
   private static final Pattern TIMESTAMP =
       Pattern.compile("([\\d-]{10}) ([\\d:]{8})((?:\\.\\d+)?)([+-][\\d:]+)");
@@ -27,9 +32,8 @@ final class TemporalFormat {
     }
     try {
       LocalDateTime local = LocalDateTime.parse(parts.group(1) + "T" + parts.group(2));
-      LocalDateTime utc = local.minusSeconds(ZoneOffset.of(parts.group(4)).getTotalSeconds());
-      String isoText = DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(utc);
-      return isoText.replace('T', ' ') + parts.group(3) + "+00";
+      Instant instant = local.toInstant(ZoneOffset.of(parts.group(4)));
+      return CanonicalTime.formatTimestamp(instant, parts.group(3) + "+00");
     } catch (DateTimeException _) {
       return text;
     }
@@ -41,22 +45,21 @@ final class TemporalFormat {
     if (text.isEmpty() || !parts.matches()) {
       return text;
     }
-    String date = formatUnits(parts, 1, "", "YMD");
-    String time = parts.group(4) == null ? "" : formatUnits(parts, 5, parts.group(4), "HMS");
-    if (time.isEmpty()) {
-      return date.isEmpty() ? "PT0S" : "P" + date;
+    try {
+      Duration time =
+          parts.group(4) == null
+              ? Duration.ZERO
+              : Duration.parse(
+                  "%sPT%sH%sM%sS"
+                      .formatted(parts.group(4), parts.group(5), parts.group(6), parts.group(7)));
+      return CanonicalTime.formatInterval(
+          Period.of(parseCount(parts, 1), parseCount(parts, 2), parseCount(parts, 3)), time);
+    } catch (DateTimeException | ArithmeticException | NumberFormatException _) {
+      return text;
     }
-    return "P" + date + "T" + time;
   }
 
-  private static String formatUnits(Matcher parts, int firstGroup, String sign, String units) {
-    StringBuilder result = new StringBuilder();
-    for (int index = 0; index < units.length(); index++) {
-      String amount = parts.group(firstGroup + index);
-      if (amount != null && !amount.equals("0")) {
-        result.append(sign).append(amount).append(units.charAt(index));
-      }
-    }
-    return result.toString();
+  private static int parseCount(Matcher parts, int group) {
+    return parts.group(group) == null ? 0 : Integer.parseInt(parts.group(group));
   }
 }

@@ -1,4 +1,4 @@
-package dev.catchup.connector.postgresql.table;
+package dev.catchup.connector.support.value;
 
 import java.util.Arrays;
 
