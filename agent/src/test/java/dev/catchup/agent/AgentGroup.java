@@ -1,5 +1,11 @@
 package dev.catchup.agent;
 
+import dev.catchup.protocol.v1.InspectionServiceGrpc;
+import dev.catchup.protocol.v1.FindKeysRequest;
+import dev.catchup.protocol.OperatorCodec;
+import dev.catchup.projection.Hashers;
+import dev.catchup.spi.KeyId;
+import java.nio.charset.StandardCharsets;
 import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.awaitility.Awaitility.await;
 
@@ -67,6 +73,8 @@ public class AgentGroup implements AutoCloseable {
           Duration.ofMillis(100), Duration.ofSeconds(10), Duration.ofMinutes(5), 1 << 26);
   List<String> sourceAgents = SOURCE_AGENTS;
   int sourceShardCount = SHARD_COUNT;
+int agentsPerShard = 2;
+ShardStorage shardStorage = ShardStorage.SEPARATE;
   String sourceContentSignature = "memory";
   long hashSeed = 1;
   Projection projection;
@@ -170,6 +178,19 @@ public class AgentGroup implements AutoCloseable {
     }
   }
 
+  /** Returns whether a source agent has {@code key} in a shard, as live or as deleted. */
+  boolean isKeyKnown(String name, int shard, String key) {
+    byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
+    KeyId id = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, hashSeed).hashKey(bytes, 0, bytes.length);
+    FindKeysRequest request = FindKeysRequest.newBuilder().setShard(shard).addKeys(OperatorCodec.encodeKey(id, bytes)).build();
+    ManagedChannel agentChannel = Transport.PLAINTEXT.openChannel(name, getAddress(name).host(), getAddress(name).port());
+    try {
+      return InspectionServiceGrpc.newBlockingStub(agentChannel).findKeys(request).getKeysCount() > 0;
+    } finally {
+      agentChannel.shutdownNow();
+    }
+  }
+
   /** Asks a source agent for its part of {@code catchup nodes}. */
   SourceStatus getSourceStatus(String name) {
     ManagedChannel nodeChannel =
@@ -264,8 +285,7 @@ public class AgentGroup implements AutoCloseable {
                   view.copy(),
                   copySignature,
                   "memory",
-                  null,
-                  ShardStorage.SEPARATE,
+                  null, shardStorage,
                   view.watermarkSource()));
         });
     return new ClusterConfig(
@@ -275,8 +295,7 @@ public class AgentGroup implements AutoCloseable {
         List.of(),
         new SourceConfig(
             "memory",
-            sourceShardCount,
-            2,
+            sourceShardCount, agentsPerShard,
             source,
             sourceSignature,
             sourceContentSignature,

@@ -1,5 +1,7 @@
 package dev.catchup.agent.copy;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.catchup.agent.support.Environment;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.core.checkpoint.CheckpointInput;
@@ -11,11 +13,11 @@ import dev.catchup.core.gap.GapPolicy;
 import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
-import dev.catchup.core.report.MovedKeys;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.Snapshot;
+import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.core.round.SourceMessage.Query;
 import dev.catchup.core.round.SourceMessage.Renewal;
@@ -25,6 +27,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -78,15 +81,14 @@ public final class AuditedShard {
   private boolean isRestored;
   private boolean isClosed;
   private boolean isInRound;
-  private boolean isRoundDeferred;
 
-  /**
-   * The table of the last {@link #listUnconfirmedKeys}; a restored one has keys that it omitted.
-   */
-  private @Nullable GapTable listedTable;
+  /** Null unless the store is a {@link SharedCopy}. */
+  private @Nullable MergeResult merge;
 
-  private Predicate<KeyId> mayHaveMoved = _ -> false;
-  private List<MovedKeys> movedKeys = List.of();
+  /** The {@code merge} of the snapshot of the last round. */
+  private @Nullable MergeResult roundMerge;
+
+  private Set<KeyId> repairCandidates = Set.of();
   private boolean isFlooded;
   private boolean needsSecondRead;
   private long nextRoundNanos;
@@ -260,35 +262,32 @@ public final class AuditedShard {
     }
   }
 
-  /**
-   * Returns every key that the next round could confirm. While a round is open, it defers the next
-   * until a later call.
-   */
-  synchronized List<KeyId> listUnconfirmedKeys() {
-    isRoundDeferred = isInRound;
-    return outcome.callTable(
-        table -> {
-          listedTable = table;
-          return table.listUnconfirmedKeys();
-        });
+  /** Returns the stored watermark, or else the inferred one. */
+  synchronized long findWatermark() {
+    long stored = session.getStoredWatermark();
+    return stored != Positions.NONE ? stored : outcome.callTable(GapTable::getWatermark);
   }
 
-  /** In a shared store, only the removal of {@code keys} from this shard counts as a repair. */
-  synchronized void setUnmovedKeys(Set<KeyId> keys) {
-    mayHaveMoved = key -> !keys.contains(key);
+  synchronized boolean isInferenceClaimed() {
+    return policy.isInferenceClaimed();
   }
 
-  synchronized void setMaxVerifiedPosition(long position) {
-    session.setMaxVerifiedPosition(position);
+  /** Sets a record of a shared copy. An unchanged one counts as written only if {@code isWrite}. */
+  synchronized void putFingerprint(KeyId key, long fingerprint, boolean isWrite) {
+    if (isWrite || getIndex().findFingerprint(key) != fingerprint) {
+      getIndex().putFingerprint(key, fingerprint);
+    }
   }
 
-  synchronized void setListedPosition(long position) {
-    session.setListedPosition(position);
+  synchronized void setMergeResult(MergeResult result) {
+    merge = result;
+    session.setMaxVerifiedPosition(result.maxVerifiedPosition());
+    session.setListedPosition(result.listedPosition());
   }
 
-  /** Sets what the next results state about the keys of findings that other shards have now. */
-  synchronized void setMovedKeys(List<MovedKeys> newMovedKeys) {
-    movedKeys = newMovedKeys;
+  /** Lists the keys that the last round of a shared copy would have removed from their findings. */
+  synchronized Set<KeyId> listRepairCandidates() {
+    return repairCandidates;
   }
 
   /** Like {@link #skipNextRound}, unless the present read has a problem of its own. */
@@ -336,8 +335,8 @@ public final class AuditedShard {
           new Problem(Reason.SOURCE_AGENT_UNREACHABLE, "the configuration has no source agent"));
       return Optional.empty();
     }
-    isRoundDeferred |= listedTable != null && !outcome.callTable(listedTable::equals);
-    if (isInRound || isRoundDeferred || environment.readNanos() - nextRoundNanos < 0) {
+
+    if (isInRound || environment.readNanos() - nextRoundNanos < 0) {
       return Optional.empty();
     }
     Snapshot snapshot =
@@ -345,6 +344,7 @@ public final class AuditedShard {
             table -> session.takeSnapshot(table, readTime.startNanos(), environment.readNanos()));
     isInRound = true;
     roundStorageDamage = storageDamage;
+    roundMerge = merge;
     needsSecondRead = false;
     return Optional.of(
         new Round(
@@ -369,15 +369,10 @@ public final class AuditedShard {
       Evaluation evaluation, ReadTime readTime, String sourceAgent) {
     synchronized (outcome.getKeeper()) {
       GapTable table = outcome.getKeeper().getTable();
-      table.setMoveCheck(mayHaveMoved);
       Optional<AuditResult> result =
-          isClosed
-              ? Optional.empty()
-              : session.acceptEvaluation(table, evaluation, policy, hasViewMatched.get());
+          isClosed ? Optional.empty() : acceptEvaluation(table, evaluation);
       result.ifPresent(
-          present ->
-              outcome.recordResult(
-                  present.withMovedKeys(movedKeys), readTime, sourceAgent, roundStorageDamage));
+          present -> outcome.recordResult(present, readTime, sourceAgent, roundStorageDamage));
       hasViewMatched.compareAndSet(false, table.hasMatched());
       needsSecondRead = table.needsSecondRead();
       isFlooded = table.getKeyCount() > FLOOD_GAP_COUNT;
@@ -392,6 +387,32 @@ public final class AuditedShard {
     failedReturnCount = sourceAgentIndex == 0 ? 0 : failedReturnCount;
     lastRefusal = null;
     isInRound = false;
+  }
+
+  private Optional<AuditResult> acceptEvaluation(GapTable table, Evaluation evaluation) {
+    MergeResult merged = roundMerge;
+    if (merged == null) {
+      return session.acceptEvaluation(table, evaluation, policy, hasViewMatched.get());
+    }
+    SourceMessage revised = merged.withdrawGaps(evaluation, table);
+    if (!(revised instanceof Evaluation remaining)) {
+      outcome.recordFailure(requireNonNull(merged.outage()));
+      return Optional.empty();
+    }
+    Set<KeyId> candidates = new HashSet<>();
+    table.setMoveCheck(
+        key -> {
+          candidates.add(key);
+          return !merged.repairedKeys().contains(key);
+        });
+    Optional<AuditResult> result =
+        session.acceptEvaluation(table, remaining, policy, hasViewMatched.get());
+    table.setMoveCheck(_ -> false);
+    repairCandidates = candidates;
+    if (!remaining.equals(evaluation)) {
+      session.endSession(); // The source agent would not repeat the withdrawn states.
+    }
+    return result;
   }
 
   /** Ends the round by dating the last result anew. */

@@ -19,7 +19,7 @@ import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the changes that a reader delivers to the indexes of their view-shards. */
-sealed class IndexingSink implements CopyBatch.Consumer, CopyFeed.AuditState permits PlacedRecords {
+sealed class IndexingSink implements CopyBatch.Consumer, CopyFeed.AuditState permits SharedRecords {
   private final CopyBatch batch;
   private final CopyBatch.@Nullable Consumer observer;
   private final AuditedShard[] shardsByNumber;

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.copy.AuditedShard.Round;
+import dev.catchup.agent.migration.ReleasedOverwrites;
 import dev.catchup.agent.support.Environment;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.agent.support.SourceAssignment;
@@ -127,14 +128,15 @@ final class StoreAuditor implements AutoCloseable {
             .build();
     scrubSchedule =
         new ScrubSchedule(view.scrubPeriod(), agent.scrubMaxBytesPerSecond(), System.nanoTime());
-    RecordPlacer placer =
+    SharedCopy sharedCopy =
         copy.shardStorage() == ShardStorage.UNLABELED
-            ? new RecordPlacer(
+            ? new SharedCopy(
                 shards,
                 client,
                 requestHeader,
                 view.projection().ttl() != null,
-                new OverwrittenVersions(
+                hasViewMatched::get,
+                new ReleasedOverwrites(
                     checkpointDirectory, identity.view(), identity.projectionFingerprint()))
             : null;
     checkpoints =
@@ -144,7 +146,7 @@ final class StoreAuditor implements AutoCloseable {
             cluster.hashSeed(),
             view.projection().formatCopyHashRevision(),
             shards,
-            placer);
+            sharedCopy);
     thread = new PeriodicThread("audit-" + copy.view(), this::auditStore, this::releaseResources);
 
     reader =

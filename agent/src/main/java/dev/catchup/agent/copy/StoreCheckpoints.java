@@ -21,10 +21,9 @@ final class StoreCheckpoints {
   private final CheckpointDirectory directory;
   private final IndexCheckpoint indexes;
   private final GapCheckpoint gaps;
-  private final Set<Integer> shardNumbers;
 
   /** If present, it fills the indexes, which are then not saved. */
-  private final @Nullable RecordPlacer placer;
+  private final @Nullable SharedCopy sharedCopy;
 
   private boolean hasLoaded;
 
@@ -34,10 +33,10 @@ final class StoreCheckpoints {
       long hashSeed,
       String hashRevision,
       Map<Integer, AuditedShard> shards,
-      @Nullable RecordPlacer placer) {
+      @Nullable SharedCopy sharedCopy) {
     this.directory = directory;
-    this.placer = placer;
-    shardNumbers = shards.keySet();
+    this.sharedCopy = sharedCopy;
+
     Set<Integer> sortedNumbers = new TreeSet<>(shards.keySet());
     String binding = List.of(gapBinding.identity(), hashSeed, sortedNumbers).toString();
     indexes =
@@ -54,10 +53,8 @@ final class StoreCheckpoints {
     if (!hasLoaded) {
       hasLoaded = true;
       gaps.restoreTables();
-      if (placer == null) {
+      if (sharedCopy == null) {
         indexes.resumeFeed(feed);
-      } else {
-        placer.getOverwrittenVersions().restoreVersions(shardNumbers);
       }
     }
     if (!feed.isOpen()) {
@@ -66,10 +63,10 @@ final class StoreCheckpoints {
   }
 
   void readChanges(CopyFeed feed) throws IOException {
-    if (placer == null) {
+    if (sharedCopy == null) {
       indexes.readChanges(feed);
     } else {
-      placer.readChanges(feed);
+      sharedCopy.readChanges(feed);
     }
   }
 
@@ -81,15 +78,13 @@ final class StoreCheckpoints {
 
   void continueWriting(CopyFeed feed) {
     gaps.writeIfDue(directory.getShortInterval());
-    if (placer == null) {
+    if (sharedCopy == null) {
       indexes.continueWriting(feed, directory.computeInterval(), SLICE_TIMEOUT);
-    } else {
-      placer.getOverwrittenVersions().writeIfDue(directory.getShortInterval());
     }
   }
 
   void writeFinal(CopyFeed feed) {
-    if (placer == null) {
+    if (sharedCopy == null) {
       indexes.writeShards(feed, FINAL_TIMEOUT);
     }
   }
@@ -101,8 +96,8 @@ final class StoreCheckpoints {
   void close() {
     gaps.close();
     indexes.close();
-    if (placer != null) {
-      placer.getOverwrittenVersions().close();
+    if (sharedCopy != null) {
+      sharedCopy.close();
     }
   }
 }

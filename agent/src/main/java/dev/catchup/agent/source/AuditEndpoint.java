@@ -17,8 +17,8 @@ import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.AuditResponse;
 import dev.catchup.protocol.v1.AuditServiceGrpc;
 import dev.catchup.protocol.v1.CopyMessageProto;
-import dev.catchup.protocol.v1.KeyLookupRequest;
-import dev.catchup.protocol.v1.KeyLookupResponse;
+import dev.catchup.protocol.v1.KeysRequest;
+import dev.catchup.protocol.v1.KeysResponse;
 import dev.catchup.spi.SourceSchema;
 import io.grpc.Context;
 import io.grpc.Status;
@@ -75,8 +75,8 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
   }
 
   @Override
-  public void locateKeys(KeyLookupRequest request, StreamObserver<KeyLookupResponse> observer) {
-    UnaryCalls.completeCall(observer, new KeyLocator(role, accessPolicy, request)::locateKeys);
+  public void readKeys(KeysRequest request, StreamObserver<KeysResponse> observer) {
+    UnaryCalls.completeCall(observer, new KeyReader(role, accessPolicy, request)::readKeys);
   }
 
   /** Answers with the source's schema, and ends the round, if the copy was read under another. */

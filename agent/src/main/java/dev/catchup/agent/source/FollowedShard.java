@@ -18,6 +18,7 @@ import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.core.source.ChunkPool;
 import dev.catchup.core.source.PendingEntries;
 import dev.catchup.core.source.RequiredPositions;
+import dev.catchup.core.source.SharedKeyIndex;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceShardCodec;
 import dev.catchup.core.source.SourceShardWriter;
@@ -177,17 +178,9 @@ public final class FollowedShard {
     target.prefetchKeys(keyHighs);
     SourceShardCodec.ClockReading now = readClocks();
     long startIndex = target.getHistory().getEndIndex();
+    boolean hasOrders = new SharedKeyIndex(target).findOrderProjection() >= 0;
     for (ProjectedEntry entry : entries) {
-      target.appendEntry(
-          entry.position(),
-          entry.key(),
-          entry.keyBytes(),
-          entry.fingerprints(),
-          estimateCommitNanos(synchronization, entry.commitTimeMillis(), now));
-      entry
-          .reasonsByProjection()
-          .forEach(
-              (projection, reason) -> target.addUndecodableReason(entry.key(), projection, reason));
+      entry.appendTo(target, hasOrders, synchronization, now);
     }
     target.getHistory().recordArrival(startIndex, now.nanos());
   }
@@ -217,8 +210,9 @@ public final class FollowedShard {
         .flatMap(last -> last.findPendingWrite(key, pendingEntries));
   }
 
-  synchronized boolean mayHavePendingEntry(KeyId key) {
-    return pendingEntries.mayContainKey(key);
+  /** The caller must hold this object's lock while it uses the result. */
+  PendingEntries getPendingEntries() {
+    return pendingEntries;
   }
 
   void markForeignDeletion() {

@@ -50,6 +50,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fingerprints and the change history of a fixed set of shards. */
@@ -111,6 +112,7 @@ final class SourceReplica implements AutoCloseable {
   private final Standby standby;
   private final ProjectionBuilder builder;
   private final HistoryTrimmer trimmer;
+  private final DeleteSweeper sweeper;
   private volatile AuditConfig audit;
   private volatile ProjectionLayout layout;
 
@@ -183,6 +185,11 @@ final class SourceReplica implements AutoCloseable {
                 createBackfillFollowers(source, readerName, isPaused, donors, projections),
             getReadInterval());
     trimmer = new HistoryTrimmer(shards.values(), this::getLayout, () -> audit);
+    sweeper =
+        new DeleteSweeper(
+            shards,
+            (peer, request) -> exchange.checkDeletes(peer.getNodeAddress(), request),
+            DeleteSweeper.Settings.create(cluster, agent));
   }
 
   /** Adopts the views and the peers of a configuration that this replica has adopted. */
@@ -201,12 +208,7 @@ final class SourceReplica implements AutoCloseable {
     }
     trimmer.setViewNames(cluster.views().stream().map(ViewConfig::name).collect(toSet()));
     trimmer.setCopiedViews(listCopiedViews(cluster));
-    trimmer.setKeepsCrossShardDeletes(
-        shards.size() > 1
-            && cluster.source().getServerGroup().overwritesKeysAcrossShards()
-            && cluster.agents().stream()
-                .flatMap(other -> other.copies().stream())
-                .anyMatch(copy -> copy.shardStorage() == ShardStorage.UNLABELED));
+    sweeper.setSettings(DeleteSweeper.Settings.create(cluster, agent));
     SourceAssignment assignment = new SourceAssignment(cluster);
     exchange.setPeers(assignment.listSharedShards(agent));
     standby.setPeers(assignment.listStandbyShards(agent));
@@ -235,6 +237,7 @@ final class SourceReplica implements AutoCloseable {
     checkpoints.start();
     builder.start();
     trimmer.start();
+    sweeper.start();
   }
 
   /**
@@ -326,6 +329,7 @@ final class SourceReplica implements AutoCloseable {
 
   @Override
   public void close() {
+    sweeper.close();
     trimmer.close();
     builder.close();
     followers.close();
@@ -335,7 +339,15 @@ final class SourceReplica implements AutoCloseable {
   }
 
   static List<Projection> listProjections(ClusterConfig cluster) {
-    return cluster.views().stream().map(ViewConfig::projection).distinct().toList();
+    boolean needsCommitOrders =
+        cluster.source().getServerGroup().overwritesKeysAcrossShards()
+            && cluster.agents().stream()
+                .flatMap(agent -> agent.copies().stream())
+                .anyMatch(copy -> copy.shardStorage() == ShardStorage.UNLABELED);
+    return Stream.concat(
+            cluster.views().stream().map(ViewConfig::projection).distinct(),
+            needsCommitOrders ? Stream.of(ProjectionLayout.COMMIT_ORDER) : Stream.empty())
+        .toList();
   }
 
   private Source getSource(SourceServer server) {

@@ -177,17 +177,23 @@ final class Deviation {
   private void recordMatch(SourceVersion version) {
     previousLogCheck = null;
     isTrimmedVersion = scope.isTrimmed(scope.applyRetention(version));
+    boolean isForeign = heldFingerprint == Fingerprints.FOREIGN;
     isWrittenVersion =
-        version.isWritten() && !isTrimmedVersion && !scope.isRemovedFromCopy(version);
+        (version.isWritten() || isForeign)
+            && !isTrimmedVersion
+            && !scope.isRemovedFromCopy(version);
     isExpiredMatch =
-        heldFingerprint != Fingerprints.ABSENT && version.fingerprint() == Fingerprints.ABSENT;
+        !isForeign
+            && heldFingerprint != Fingerprints.ABSENT
+            && version.fingerprint() == Fingerprints.ABSENT;
   }
 
   private boolean matchesContent(SourceVersion version) {
     // The trimmed part of a log may have written anything.
     SourceVersion expected = scope.applyRetention(version);
     return expiry.areEquivalent(heldFingerprint, expected.fingerprint())
-        || scope.isTrimmed(expected);
+        || scope.isTrimmed(expected)
+        || (heldFingerprint == Fingerprints.FOREIGN && !version.isWritten());
   }
 
   private void finishWithoutMatch(

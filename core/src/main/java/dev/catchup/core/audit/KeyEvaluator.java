@@ -46,6 +46,7 @@ record KeyEvaluator(
    * Returns the state of a key whose {@code validUntil} is up to date. The first match wins.
    *
    * <pre>
+   * It is not known which shard's version a shared copy must hold          UNDECIDABLE
    * The source had the held content at a position from the watermark on   CORRECT
    * The history does not reach back to the key's version at the watermark UNDECIDABLE
    * One of the key's versions from the watermark on cannot be decoded     UNDECIDABLE
@@ -58,6 +59,10 @@ record KeyEvaluator(
   KeyState evaluateKey(Deviation key, boolean wasRemoved) {
     StoredRecord held = key.getHeldRecord();
     int traits = Trait.ASSUMED.getMaskIf(key.isAssumed());
+    if (key.heldFingerprint == Fingerprints.UNORDERED) {
+      SourceVersion latest = source.getLatestVersion(key.key, policy.projection());
+      return createState(key, KeyState.Type.UNDECIDABLE, latest, traits);
+    }
     long threshold = findThreshold(key, wasRemoved);
     if (key.validUntil >= threshold) {
       return KeyState.createCorrect(held, key.validUntil, traits);

@@ -43,6 +43,9 @@ record KeyInspector(
       return createUnknown(Reason.UNDECODABLE_RECORD, source.describeUndecodable(key, projection));
     }
     Deviation state = provenModel.copyState(key);
+    if (state.heldFingerprint == Fingerprints.UNORDERED) {
+      return KeyInspection.createUnknown(ProblemFinder.describeUnordered("the key"));
+    }
     if (state.validUntil == Positions.NONE) {
       return createUnknown(
           Reason.HISTORY_UNAVAILABLE,

@@ -111,6 +111,12 @@ public final class CopyIndex {
         fingerprint);
   }
 
+  /** Returns what the index holds for {@code key} now, which may be newer than the snapshot. */
+  public long findFingerprint(KeyId key) {
+    long slot = records.findSlot(key.high(), key.low());
+    return slot == NO_SLOT ? ABSENT : getFingerprint(slot);
+  }
+
   public void deleteRecord(KeyId key) {
     finishChange(beginChange(key.high(), key.low()), Positions.BEFORE_FIRST, ABSENT);
   }

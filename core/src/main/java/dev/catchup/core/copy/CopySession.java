@@ -6,6 +6,7 @@ import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.digest.BucketDigests;
 import dev.catchup.core.digest.Digest;
+import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.RangeSummary;
 import dev.catchup.core.digest.RecordVisitor;
 import dev.catchup.core.digest.StoredRecord;
@@ -435,7 +436,7 @@ public final class CopySession {
         long oldFingerprint,
         long position,
         long fingerprint) {
-      boolean isRemoval = fingerprint == ABSENT && oldFingerprint != ABSENT;
+      boolean isRemoval = fingerprint == ABSENT && Fingerprints.isRecord(oldFingerprint);
       table.markWritten(keyHigh, keyLow, isRemoval && !hasStoredWatermark);
       if (writtenKeys != null && table.hasGap(new KeyId(keyHigh, keyLow), false)) {
         writtenKeys.add(new KeyId(keyHigh, keyLow));

@@ -38,9 +38,9 @@ record RepairRule(
             || gap.isUnmatched();
     return isKnown
         && read.canShowRepair(state.getKey())
-        && !(state.isAbsent() && mayHaveMoved.test(state.getKey()))
         && state.validUntil() >= gap.position()
-        && (!gap.hasRecordOf(state) || state.validUntil() == Positions.MAX);
+        && (!gap.hasRecordOf(state) || state.validUntil() == Positions.MAX)
+        && !mayHaveMoved.test(state.getKey());
   }
 
   /** Returns whether a record only reads as correct because the log has lost the gap's entry. */

@@ -185,7 +185,7 @@ class SharedCopyVerdictTest extends SinkTestBase {
     commitOffsets(4);
     postgres.executeSql(
         "UPDATE sink SET title = 'old' WHERE id = 'k5'", "DELETE FROM sink WHERE id = 'k20'");
-    waitForFindings("3:absent:k16", "1:corrupt:k5", "2:absent:k20");
+    waitForFindings("3:stale:k16", "1:stale:k5", "2:absent:k20");
   }
 
   @Test
@@ -228,7 +228,7 @@ class SharedCopyVerdictTest extends SinkTestBase {
       auditor.assertNoFinding("sink", Duration.ofSeconds(3));
       transactional.abortTransaction();
     }
-    waitForFindings("0:unexpected:new");
+    waitForFindings("1:unexpected:new");
   }
 
   @Test
@@ -303,11 +303,9 @@ class SharedCopyVerdictTest extends SinkTestBase {
     auditor.waitForStatus("sink", 1, "LAGGING", _ -> true);
     commitOffsets(3);
 
-    waitForFindings("1:absent:k1");
-  }
+    waitForFindings("1:stale:k1"); }
 
-  @Test
-  void verifiesNoPendingDeleteInOtherPartition() throws Exception {
+@Test void verifiesNoPendingDeleteInOtherPartition() throws Exception {
     replicateInitialRecords();
     startAuditor(3, formatTableCopy(""));
     waitUntilCaughtUp(3);

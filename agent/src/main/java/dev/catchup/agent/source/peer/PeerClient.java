@@ -10,6 +10,8 @@ import dev.catchup.config.NodeAddress;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.CheckpointChunk;
 import dev.catchup.protocol.v1.CheckpointTransferGrpc;
+import dev.catchup.protocol.v1.DeleteCheckRequest;
+import dev.catchup.protocol.v1.DeleteCheckResponse;
 import dev.catchup.protocol.v1.DescribeShardsRequest;
 import dev.catchup.protocol.v1.DescribeShardsResponse;
 import dev.catchup.protocol.v1.FeedRequest;
@@ -68,6 +70,12 @@ final class PeerClient implements AutoCloseable {
         .withDeadlineAfter(DESCRIBE_TIMEOUT)
         .readFingerprints(
             request.setCompatibilityHash(identity.computeCompatibilityHash()).build());
+  }
+
+  DeleteCheckResponse checkDeletes(NodeAddress peer, DeleteCheckRequest.Builder request) {
+    return FingerprintFeedGrpc.newBlockingStub(getChannel(peer))
+        .withDeadlineAfter(DESCRIBE_TIMEOUT)
+        .checkDeletes(request.setCompatibilityHash(identity.computeCompatibilityHash()).build());
   }
 
   /** Downloads a new checkpoint of a shard, verifies its checksum, and decodes it. */

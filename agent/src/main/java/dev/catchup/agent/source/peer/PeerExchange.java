@@ -11,6 +11,8 @@ import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.config.NodeAddress;
 import dev.catchup.core.report.Problem;
 import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.v1.DeleteCheckRequest;
+import dev.catchup.protocol.v1.DeleteCheckResponse;
 import dev.catchup.protocol.v1.FeedRequest;
 import dev.catchup.protocol.v1.FeedResponse;
 import dev.catchup.spi.source.TransferResult;
@@ -105,6 +107,11 @@ public final class PeerExchange implements AutoCloseable {
   /** Throws {@link io.grpc.StatusRuntimeException} if the call fails. */
   public FeedResponse readFingerprints(NodeAddress peer, FeedRequest.Builder request) {
     return client.readFingerprints(peer, request);
+  }
+
+  /** Throws {@link io.grpc.StatusRuntimeException} if the call fails. */
+  public DeleteCheckResponse checkDeletes(NodeAddress peer, DeleteCheckRequest.Builder request) {
+    return client.checkDeletes(peer, request);
   }
 
   /** States that the shard's reader has reached a head, and so awaits no transfer. */
