@@ -69,7 +69,8 @@ final class VerdictEvaluator {
       failure =
           findEvidenceFailure(viewShard, assignment, latestReport, evidence, expectedSinceNanos);
     }
-    Failure evidenceFailure = failure;
+    boolean hasCurrentResult = failure == null;
+Failure evidenceFailure = failure;
     Status status = Status.UNKNOWN;
     if (failure == null && latestReport != null && evidence != null) {
       Failure gapFailure = findGapFailure(evidence, gaps);
@@ -113,7 +114,7 @@ final class VerdictEvaluator {
         evidenceFailure == null
             ? null
             : new EvidenceProblem(
-                evidenceFailure.problem(), computeAgeMillis(evidenceFailure.sinceNanos())),
+                evidenceFailure.problem(), computeAgeMillis(evidenceFailure.sinceNanos()), hasCurrentResult),
         throttleTable.findThrottle(viewShard.view()));
   }
 

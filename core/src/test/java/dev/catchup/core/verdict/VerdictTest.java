@@ -151,7 +151,21 @@ class VerdictTest {
   }
 
   @Test
-  void keepsEvidenceProblemWhileMissing() {
+  void provesNoKeyFromResultThatPrecedesASkippedRound() {
+    for (Reason reason : Reason.values()) {
+      monitor.recordResult(buildResult(1, 1));
+      assertThat(monitor.getVerdict().isVerifiedThrough(HEAD)).isTrue();
+      recordFailure(reason);
+      monitor.advanceMillis(100_000);
+      recordFailure(reason);
+
+      assertUnknown(reason);
+      assertThat(monitor.getVerdict().hasCurrentEvidence()).as("%s", reason).isFalse();
+      assertThat(monitor.getVerdict().canProveKeys()).as("%s", reason).isFalse();
+    }
+  }
+
+  @Test void keepsEvidenceProblemWhileMissing() {
     monitor.commitResult(buildResult(1, 1, createGap(1, 41)));
     assertThat(monitor.getVerdict().evidenceProblem()).isNull();
 
@@ -159,7 +173,7 @@ class VerdictTest {
     monitor.commitResult(buildResult(1, 2, createGap(1, 41)).withProblem(problem));
     monitor.advanceMillis(300);
     assertThat(monitor.getVerdict().status()).isEqualTo(Status.MISSING);
-    assertThat(monitor.getVerdict().evidenceProblem()).isEqualTo(new EvidenceProblem(problem, 300));
+    assertThat(monitor.getVerdict().evidenceProblem()).isEqualTo(new EvidenceProblem(problem, 300, true));
 
     monitor.commitResult(buildResult(1, 3, createGap(1, 41), createGroup(0, 50, 50, false, 3_000)));
     assertThat(monitor.getVerdict().evidenceProblem().problem().reason())
