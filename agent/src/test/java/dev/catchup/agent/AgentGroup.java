@@ -1,11 +1,5 @@
 package dev.catchup.agent;
 
-import dev.catchup.protocol.v1.InspectionServiceGrpc;
-import dev.catchup.protocol.v1.FindKeysRequest;
-import dev.catchup.protocol.OperatorCodec;
-import dev.catchup.projection.Hashers;
-import dev.catchup.spi.KeyId;
-import java.nio.charset.StandardCharsets;
 import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 import static org.awaitility.Awaitility.await;
 
@@ -24,18 +18,23 @@ import dev.catchup.config.WatermarkMode;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
+import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.CheckpointTransferGrpc;
 import dev.catchup.protocol.v1.CollectRequest;
 import dev.catchup.protocol.v1.DescribeShardsRequest;
+import dev.catchup.protocol.v1.FindKeysRequest;
+import dev.catchup.protocol.v1.InspectionServiceGrpc;
 import dev.catchup.protocol.v1.NodeServiceGrpc;
 import dev.catchup.protocol.v1.NodeStatusRequest;
 import dev.catchup.protocol.v1.ReportServiceGrpc;
 import dev.catchup.protocol.v1.ShardStatusProto;
 import dev.catchup.protocol.v1.SourceStatus;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.ShardStorage;
 import dev.catchup.spi.copy.Copy;
 import dev.catchup.spi.copy.WatermarkSource;
@@ -43,6 +42,7 @@ import dev.catchup.spi.source.Source;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,8 +73,8 @@ public class AgentGroup implements AutoCloseable {
           Duration.ofMillis(100), Duration.ofSeconds(10), Duration.ofMinutes(5), 1 << 26);
   List<String> sourceAgents = SOURCE_AGENTS;
   int sourceShardCount = SHARD_COUNT;
-int agentsPerShard = 2;
-ShardStorage shardStorage = ShardStorage.SEPARATE;
+  int agentsPerShard = 2;
+  ShardStorage shardStorage = ShardStorage.SEPARATE;
   String sourceContentSignature = "memory";
   long hashSeed = 1;
   Projection projection;
@@ -181,11 +181,19 @@ ShardStorage shardStorage = ShardStorage.SEPARATE;
   /** Returns whether a source agent has {@code key} in a shard, as live or as deleted. */
   boolean isKeyKnown(String name, int shard, String key) {
     byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
-    KeyId id = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, hashSeed).hashKey(bytes, 0, bytes.length);
-    FindKeysRequest request = FindKeysRequest.newBuilder().setShard(shard).addKeys(OperatorCodec.encodeKey(id, bytes)).build();
-    ManagedChannel agentChannel = Transport.PLAINTEXT.openChannel(name, getAddress(name).host(), getAddress(name).port());
+    KeyId id =
+        Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, hashSeed)
+            .hashKey(bytes, 0, bytes.length);
+    FindKeysRequest request =
+        FindKeysRequest.newBuilder()
+            .setShard(shard)
+            .addKeys(OperatorCodec.encodeKey(id, bytes))
+            .build();
+    ManagedChannel agentChannel =
+        Transport.PLAINTEXT.openChannel(name, getAddress(name).host(), getAddress(name).port());
     try {
-      return InspectionServiceGrpc.newBlockingStub(agentChannel).findKeys(request).getKeysCount() > 0;
+      return InspectionServiceGrpc.newBlockingStub(agentChannel).findKeys(request).getKeysCount()
+          > 0;
     } finally {
       agentChannel.shutdownNow();
     }
@@ -285,7 +293,8 @@ ShardStorage shardStorage = ShardStorage.SEPARATE;
                   view.copy(),
                   copySignature,
                   "memory",
-                  null, shardStorage,
+                  null,
+                  shardStorage,
                   view.watermarkSource()));
         });
     return new ClusterConfig(
@@ -295,7 +304,8 @@ ShardStorage shardStorage = ShardStorage.SEPARATE;
         List.of(),
         new SourceConfig(
             "memory",
-            sourceShardCount, agentsPerShard,
+            sourceShardCount,
+            agentsPerShard,
             source,
             sourceSignature,
             sourceContentSignature,

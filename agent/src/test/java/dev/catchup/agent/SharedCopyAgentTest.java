@@ -29,15 +29,21 @@ class SharedCopyAgentTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void remembersDeleteThatEndsVersionOfAnotherAgent(boolean isCopyAddedLater, @TempDir Path directory) throws IOException {
+  void remembersDeleteThatEndsVersionOfAnotherAgent(
+      boolean isCopyAddedLater, @TempDir Path directory) throws IOException {
     source.hasSharedKeys = true;
     try (AgentGroup agents = new AgentGroup(directory, source, copy, Projection.WHOLE_DOCUMENT)) {
       agents.agentsPerShard = 1;
       agents.shardStorage = isCopyAddedLater ? ShardStorage.SEPARATE : ShardStorage.UNLABELED;
-      agents.audit = new AuditConfig(Duration.ofMillis(100), Duration.ofSeconds(10), Duration.ofMillis(200), 1 << 26);
+      agents.audit =
+          new AuditConfig(
+              Duration.ofMillis(100), Duration.ofSeconds(10), Duration.ofMillis(200), 1 << 26);
       SourceAssignment assignment = new SourceAssignment(agents.createConfig());
       int newShard =
-          IntStream.range(0, SHARD_COUNT).filter(shard -> !assignment.listAgents(shard).equals(assignment.listAgents(0))).findFirst().orElseThrow();
+          IntStream.range(0, SHARD_COUNT)
+              .filter(shard -> !assignment.listAgents(shard).equals(assignment.listAgents(0)))
+              .findFirst()
+              .orElseThrow();
       String newAgent = assignment.listAgents(newShard).getFirst().name();
       long timeMillis = System.currentTimeMillis() - 60_000;
       source.appendEntry(0, "moved", DOCUMENT, timeMillis);
@@ -64,7 +70,8 @@ class SharedCopyAgentTest {
       copy.putRecord(0, "moved", DOCUMENT, 0);
       assertThat(agents.waitForFinding(newShard).result().gaps().groups())
           .singleElement()
-          .matches(group -> group.firstKey().kind() == GapKind.UNEXPECTED && group.fromPosition() == 0);
+          .matches(
+              group -> group.firstKey().kind() == GapKind.UNEXPECTED && group.fromPosition() == 0);
     }
   }
 

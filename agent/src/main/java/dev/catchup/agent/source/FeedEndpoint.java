@@ -39,8 +39,7 @@ public final class FeedEndpoint extends FingerprintFeedGrpc.FingerprintFeedImplB
 
   private SourceReplica getReplica(long compatibilityHash) throws StatusException {
     SourceReplica replica = role.findReplica();
-    if (replica == null
-        || replica.getIdentity().computeCompatibilityHash() != compatibilityHash) {
+    if (replica == null || replica.getIdentity().computeCompatibilityHash() != compatibilityHash) {
       throw UnaryCalls.createUnavailableError("it does not follow the same source");
     }
     return replica;

@@ -31,7 +31,8 @@ class ReleasedOverwritesTest {
   /** Release 499bfd9b wrote it for the history "first". The successor is position 8 of shard 1. */
   private static final String VERSION_2_NAME = "overwritten-ca793ca289166b06";
 
-  private static final Map<Integer, String> HISTORY_IDS = Map.of(0, "first", 1, "first", 3, "first");
+  private static final Map<Integer, String> HISTORY_IDS =
+      Map.of(0, "first", 1, "first", 3, "first");
   private static final long SAME_ORDER = CommitOrder.encodeOrder(1_000, 1_000);
 
   @TempDir private Path directory;
@@ -41,8 +42,11 @@ class ReleasedOverwritesTest {
   void ordersOverwrittenVersionFirst(String name) throws IOException {
     try (ReleasedOverwrites overwrites = openSample(name, 7)) {
       Map<Integer, KeyVersions> amended =
-          overwrites.amendVersions(KEY, Map.of(3, createVersions(5), 1, createVersions(8)), true, HISTORY_IDS);
-      assertThat(CommitOrder.isBefore(getVersion(amended, 3).order(), getVersion(amended, 1).order())).isTrue();
+          overwrites.amendVersions(
+              KEY, Map.of(3, createVersions(5), 1, createVersions(8)), true, HISTORY_IDS);
+      assertThat(
+              CommitOrder.isBefore(getVersion(amended, 3).order(), getVersion(amended, 1).order()))
+          .isTrue();
 
       Map<Integer, KeyVersions> rewritten = Map.of(3, createVersions(6), 1, createVersions(8));
       assertThat(overwrites.amendVersions(KEY, rewritten, true, HISTORY_IDS)).isEqualTo(rewritten);
@@ -52,7 +56,8 @@ class ReleasedOverwritesTest {
   @ParameterizedTest
   @CsvSource({VERSION_1_NAME + ", 7, 0, 0", VERSION_2_NAME + ", 8, 1, 8"})
   void addsDeleteThatEveryShardHasForgotten(
-      String name, long projectionFingerprint, int expectedShard, long expectedPosition) throws IOException {
+      String name, long projectionFingerprint, int expectedShard, long expectedPosition)
+      throws IOException {
     try (ReleasedOverwrites overwrites = openSample(name, projectionFingerprint)) {
       Map<Integer, KeyVersions> amended =
           overwrites.amendVersions(KEY, Map.of(3, createVersions(5)), false, HISTORY_IDS);
@@ -67,20 +72,25 @@ class ReleasedOverwritesTest {
   void ignoresOtherHistories() throws IOException {
     try (ReleasedOverwrites overwrites = openSample(VERSION_2_NAME, 7)) {
       Map<Integer, KeyVersions> known = Map.of(3, createVersions(5));
-      assertThat(overwrites.amendVersions(KEY, known, false, Map.of(1, "first", 3, "second"))).isEqualTo(known);
-      assertThat(overwrites.amendVersions(KEY, known, false, Map.of(1, "second", 3, "first"))).containsOnlyKeys(3);
+      assertThat(overwrites.amendVersions(KEY, known, false, Map.of(1, "first", 3, "second")))
+          .isEqualTo(known);
+      assertThat(overwrites.amendVersions(KEY, known, false, Map.of(1, "second", 3, "first")))
+          .containsOnlyKeys(3);
     }
   }
 
-  private ReleasedOverwrites openSample(String name, long projectionFingerprint) throws IOException {
+  private ReleasedOverwrites openSample(String name, long projectionFingerprint)
+      throws IOException {
     try (InputStream saved = getClass().getResourceAsStream(name)) {
       Files.copy(saved, Files.createDirectory(directory.resolve("checkpoints")).resolve(name));
     }
-    return new ReleasedOverwrites(new CheckpointDirectory(directory), "view", projectionFingerprint);
+    return new ReleasedOverwrites(
+        new CheckpointDirectory(directory), "view", projectionFingerprint);
   }
 
   private static KeyVersions createVersions(long position) {
-    return new KeyVersions(List.of(new Version(position, Positions.MAX, 9, SAME_ORDER, false)), false, false);
+    return new KeyVersions(
+        List.of(new Version(position, Positions.MAX, 9, SAME_ORDER, false)), false, false);
   }
 
   private static Version getVersion(Map<Integer, KeyVersions> versionsByShard, int shard) {

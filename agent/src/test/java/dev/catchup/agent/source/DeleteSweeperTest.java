@@ -34,7 +34,12 @@ class DeleteSweeperTest {
 
   @BeforeEach
   void createShards(@TempDir Path directory) {
-    layout = ProjectionLayout.createLayout(List.of(Projection.WHOLE_DOCUMENT, ProjectionLayout.COMMIT_ORDER), 1, directory, () -> 1L << 26);
+    layout =
+        ProjectionLayout.createLayout(
+            List.of(Projection.WHOLE_DOCUMENT, ProjectionLayout.COMMIT_ORDER),
+            1,
+            directory,
+            () -> 1L << 26);
     oldShard = createShard(layout.createShard("history", 0));
     appendEntry(oldShard, 0, DELETED_KEY, true, 30);
     appendEntry(oldShard, 1, REWRITTEN_KEY, true, 10);
@@ -81,7 +86,9 @@ class DeleteSweeperTest {
 
     backfillOrders(newShard.getState(), donor, 2);
     assertThat(trimHistories()).containsExactly(DELETED_KEY);
-    assertThat(CommitOrder.isBefore(getOrder(oldShard, DELETED_KEY), getOrder(newShard, DELETED_KEY))).isTrue();
+    assertThat(
+            CommitOrder.isBefore(getOrder(oldShard, DELETED_KEY), getOrder(newShard, DELETED_KEY)))
+        .isTrue();
   }
 
   @Test
@@ -101,7 +108,9 @@ class DeleteSweeperTest {
 
   @Test
   void passesOrdersToAStandby() {
-    FeedEntries entries = FeedCodec.encodeEntries(newShard.getState(), -1, 2, new int[] {0, 1}, System.nanoTime()).build();
+    FeedEntries entries =
+        FeedCodec.encodeEntries(newShard.getState(), -1, 2, new int[] {0, 1}, System.nanoTime())
+            .build();
     FollowedShard standby = createShard(layout.createShard("history", 0));
     List<ProjectedEntry> decoded = new ArrayList<>();
     FeedCodec.decodeEntries(entries, -1, 2, startMillis + 60_000, decoded::addAll);
@@ -119,8 +128,10 @@ class DeleteSweeperTest {
 
   private void backfillOrders(SourceShard target, SourceShard donor, long head) {
     target.changeProjections(List.of(0L, CommitOrder.PROJECTION_ID), layout.pool());
-    ProjectionBackfill backfill = new ProjectionBackfill(target, donor, CommitOrder.PROJECTION_ID, head);
-    assertThat(Stream.generate(backfill::runStep).limit(3).anyMatch(Boolean::booleanValue)).isTrue();
+    ProjectionBackfill backfill =
+        new ProjectionBackfill(target, donor, CommitOrder.PROJECTION_ID, head);
+    assertThat(Stream.generate(backfill::runStep).limit(3).anyMatch(Boolean::booleanValue))
+        .isTrue();
     new SharedKeyIndex(target).boundUnknownOrders(donor, startMillis);
   }
 
@@ -128,9 +139,14 @@ class DeleteSweeperTest {
   private List<KeyId> trimHistories() {
     markRead(newShard, 2);
     newShard.trimHistory(System.nanoTime(), false);
-    new DeleteSweeper(Map.of(0, oldShard, 1, newShard), (_, _) -> null, new DeleteSweeper.Settings(Map.of(), Duration.ZERO))
+    new DeleteSweeper(
+            Map.of(0, oldShard, 1, newShard),
+            (_, _) -> null,
+            new DeleteSweeper.Settings(Map.of(), Duration.ZERO))
         .sweepDeletes();
-    return Stream.of(DELETED_KEY, REWRITTEN_KEY, LOCAL_KEY).filter(newShard.getState()::isKeyDeleted).toList();
+    return Stream.of(DELETED_KEY, REWRITTEN_KEY, LOCAL_KEY)
+        .filter(newShard.getState()::isKeyDeleted)
+        .toList();
   }
 
   private FollowedShard createDeletingShard(SourceShard state) {
@@ -142,7 +158,8 @@ class DeleteSweeperTest {
   }
 
   private static FollowedShard createShard(SourceShard state) {
-    FollowedShard shard = new FollowedShard(AuditSession.createKeyLimit(1L << 30), Environment.SYSTEM);
+    FollowedShard shard =
+        new FollowedShard(AuditSession.createKeyLimit(1L << 30), Environment.SYSTEM);
     shard.beginHistory(state);
     return shard;
   }
@@ -155,7 +172,13 @@ class DeleteSweeperTest {
     return shard.getState().getLatestVersion(key, 1).fingerprint();
   }
 
-  private void appendEntry(FollowedShard shard, long position, KeyId key, boolean isLive, long ageMinutes) {
-    shard.appendEntry(position, key, new byte[1], isLive ? new long[] {1, 0} : null, startMillis - ageMinutes * 60_000);
+  private void appendEntry(
+      FollowedShard shard, long position, KeyId key, boolean isLive, long ageMinutes) {
+    shard.appendEntry(
+        position,
+        key,
+        new byte[1],
+        isLive ? new long[] {1, 0} : null,
+        startMillis - ageMinutes * 60_000);
   }
 }

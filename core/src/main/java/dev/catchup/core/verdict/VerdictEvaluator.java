@@ -70,7 +70,7 @@ final class VerdictEvaluator {
           findEvidenceFailure(viewShard, assignment, latestReport, evidence, expectedSinceNanos);
     }
     boolean hasCurrentResult = failure == null;
-Failure evidenceFailure = failure;
+    Failure evidenceFailure = failure;
     Status status = Status.UNKNOWN;
     if (failure == null && latestReport != null && evidence != null) {
       Failure gapFailure = findGapFailure(evidence, gaps);
@@ -114,7 +114,9 @@ Failure evidenceFailure = failure;
         evidenceFailure == null
             ? null
             : new EvidenceProblem(
-                evidenceFailure.problem(), computeAgeMillis(evidenceFailure.sinceNanos()), hasCurrentResult),
+                evidenceFailure.problem(),
+                computeAgeMillis(evidenceFailure.sinceNanos()),
+                hasCurrentResult),
         throttleTable.findThrottle(viewShard.view()));
   }
 

@@ -19,7 +19,9 @@ class KeyTableScanTest {
       Set<Long> scanned = new HashSet<>();
       long pageToken = 0;
       do {
-        pageToken = table.scanPage(pageToken, random.nextInt(1, 20), slot -> scanned.add(table.getKeyHigh(slot)));
+        pageToken =
+            table.scanPage(
+                pageToken, random.nextInt(1, 20), slot -> scanned.add(table.getKeyHigh(slot)));
         table.findOrInsertSlot(random.nextLong(), 1);
         long slot = table.findNextSlot(random.nextInt(200));
         if (slot != KeyTable.NO_SLOT) {

@@ -22,7 +22,8 @@ class CommitOrderTest {
   void ordersEntriesByTimestampAndArrival(
       long timestampMillis, long observedMillis, boolean isFirstBefore, boolean isSecondBefore) {
     long first = CommitOrder.encodeOrder(START_MILLIS, START_MILLIS);
-    long second = CommitOrder.encodeOrder(START_MILLIS + timestampMillis, START_MILLIS + observedMillis);
+    long second =
+        CommitOrder.encodeOrder(START_MILLIS + timestampMillis, START_MILLIS + observedMillis);
     assertThat(CommitOrder.isBefore(first, second)).isEqualTo(isFirstBefore);
     assertThat(CommitOrder.isBefore(second, first)).isEqualTo(isSecondBefore);
   }

@@ -165,7 +165,8 @@ class VerdictTest {
     }
   }
 
-  @Test void keepsEvidenceProblemWhileMissing() {
+  @Test
+  void keepsEvidenceProblemWhileMissing() {
     monitor.commitResult(buildResult(1, 1, createGap(1, 41)));
     assertThat(monitor.getVerdict().evidenceProblem()).isNull();
 
@@ -173,7 +174,8 @@ class VerdictTest {
     monitor.commitResult(buildResult(1, 2, createGap(1, 41)).withProblem(problem));
     monitor.advanceMillis(300);
     assertThat(monitor.getVerdict().status()).isEqualTo(Status.MISSING);
-    assertThat(monitor.getVerdict().evidenceProblem()).isEqualTo(new EvidenceProblem(problem, 300, true));
+    assertThat(monitor.getVerdict().evidenceProblem())
+        .isEqualTo(new EvidenceProblem(problem, 300, true));
 
     monitor.commitResult(buildResult(1, 3, createGap(1, 41), createGroup(0, 50, 50, false, 3_000)));
     assertThat(monitor.getVerdict().evidenceProblem().problem().reason())

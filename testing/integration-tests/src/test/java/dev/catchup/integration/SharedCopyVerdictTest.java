@@ -303,9 +303,11 @@ class SharedCopyVerdictTest extends SinkTestBase {
     auditor.waitForStatus("sink", 1, "LAGGING", _ -> true);
     commitOffsets(3);
 
-    waitForFindings("1:stale:k1"); }
+    waitForFindings("1:stale:k1");
+  }
 
-@Test void verifiesNoPendingDeleteInOtherPartition() throws Exception {
+  @Test
+  void verifiesNoPendingDeleteInOtherPartition() throws Exception {
     replicateInitialRecords();
     startAuditor(3, formatTableCopy(""));
     waitUntilCaughtUp(3);
