@@ -264,7 +264,7 @@ public final class AuditedShard {
 
   /** Returns the stored watermark, or else the inferred one. */
   synchronized long findWatermark() {
-    long stored = session.getStoredWatermark();
+    long stored = session.findAppliedWatermark();
     return stored != Positions.NONE ? stored : outcome.callTable(GapTable::getWatermark);
   }
 

@@ -134,7 +134,7 @@ final class DeleteSweeper implements AutoCloseable {
     long layoutVersion;
     synchronized (shard) {
       index = findIndex(shard);
-      if (index == null) {
+      if (index == null || !index.hasBuiltOrders()) {
         return;
       }
       endIndex = index.shard().getHistory().getFirstIndex();
@@ -198,18 +198,16 @@ final class DeleteSweeper implements AutoCloseable {
     }
   }
 
-  /** Returns null unless the shard is current, and has commit orders. The caller holds its lock. */
+  /** Returns null unless the shard is current. The caller holds its lock. */
   private static @Nullable SharedKeyIndex findIndex(FollowedShard shard) {
-    SharedKeyIndex index =
-        shard.findHeadProblem(MAX_HEAD_AGE.toMillis()).isEmpty()
-            ? new SharedKeyIndex(shard.getState())
-            : null;
-    return index != null && index.hasBuiltOrders() ? index : null;
+    return shard.findHeadProblem(MAX_HEAD_AGE.toMillis()).isEmpty()
+        ? new SharedKeyIndex(shard.getState())
+        : null;
   }
 
   private static StatusRuntimeException createUnreadableError(int shard) {
     return Status.UNAVAILABLE
-        .withDescription("the commit orders of shard " + shard + " are not available")
+        .withDescription("shard " + shard + " is not read through a recent head")
         .asRuntimeException();
   }
 }

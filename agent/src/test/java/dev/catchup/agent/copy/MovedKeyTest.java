@@ -95,6 +95,17 @@ class MovedKeyTest {
   }
 
   @Test
+  void confirmsNoReturnAtWatermarkThatMayBeNextToRead() throws IOException {
+    audit.replicateEntry(0, 1);
+    audit.replicateEntry(1, 2);
+    audit.trimHistories();
+    audit.isWatermarkMeaningDeclared = false;
+    audit.skipEntry(0, 3);
+    audit.runAudit(60);
+    assertThat(audit.describeGaps(KEY)).containsExactly("0 overdue stale");
+  }
+
+  @Test
   void reportsSkippedWriteInAnotherShardAsStale() throws IOException {
     audit.replicateEntry(0, 1);
     audit.skipEntry(1, 2);

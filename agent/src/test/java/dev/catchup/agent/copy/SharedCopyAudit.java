@@ -65,6 +65,8 @@ final class SharedCopyAudit extends SourceAgentClient implements CopyReader, Env
   /** Added to the timestamps of new entries. */
   long skewMillis;
 
+  boolean isWatermarkMeaningDeclared = true;
+
   private final Kind kind;
   private final Path directory;
   private final Map<KeyId, Integer> storedValues = new HashMap<>();
@@ -283,7 +285,11 @@ final class SharedCopyAudit extends SourceAgentClient implements CopyReader, Env
       shards
           .keySet()
           .forEach(
-              shard -> batch.getShard(shard).setWatermark(Watermark.of(watermarks.get(shard))));
+              shard ->
+                  batch
+                      .getShard(shard)
+                      .setWatermark(
+                          new Watermark(watermarks.get(shard), isWatermarkMeaningDeclared)));
     }
     return Visibility.IMMEDIATE;
   }

@@ -76,6 +76,14 @@ class DeleteSweeperTest {
     assertThat(trimHistories()).containsExactly(DELETED_KEY);
   }
 
+  /** An agent that restarts after the last shared copy was removed stores no commit orders. */
+  @Test
+  void keepsTheDeleteOfEachKeyThatIsLiveInAShardWithoutOrders() {
+    oldShard.getState().changeProjections(List.of(0L), layout.pool());
+    markRead(oldShard, 1);
+    assertThat(trimHistories()).containsExactly(DELETED_KEY, REWRITTEN_KEY);
+  }
+
   /** A released checkpoint has no commit orders, and neither has a source without a shared copy. */
   @Test
   void restoresForgottenDeletesAndOrdersFromTheLog() {

@@ -107,6 +107,11 @@ public final class CopySession {
     return storedWatermark;
   }
 
+  /** Returns the stored watermark, or the position before it if it may be the next to read. */
+  public long findAppliedWatermark() {
+    return findAmbiguousPosition() == Positions.NONE ? storedWatermark : storedWatermark - 1;
+  }
+
   public void setWatermark(long position) {
     setWatermark(position, true);
   }

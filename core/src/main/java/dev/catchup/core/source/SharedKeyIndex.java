@@ -65,10 +65,11 @@ public record SharedKeyIndex(SourceShard shard) {
 
   /** Returns whether a known version of {@code key} is live, and may precede {@code order}. */
   public boolean mayHaveLiveVersionBefore(KeyId key, long order) {
-    int projection = findOrderProjection();
+    boolean hasOrders = hasBuiltOrders();
+    int projection = hasOrders ? findOrderProjection() : 0;
     SourceVersion version = shard.getLatestVersion(key, projection);
     boolean isDelete = !version.isWritten() || shard.isKeyDeleted(key);
-    while (isDelete || CommitOrder.isBefore(order, version.fingerprint())) {
+    while (isDelete || (hasOrders && CommitOrder.isBefore(order, version.fingerprint()))) {
       if (!shard.hasPreviousVersion(version)) {
         return false;
       }
