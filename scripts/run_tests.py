@@ -15,16 +15,17 @@ LINT_DIRECTORY = CACHE_DIRECTORY / "lint"
 MAVEN = ["./mvnw", "--batch-mode", "--no-transfer-progress"]
 SCENARIO_MODULE = "testing/testbed/runner"
 CORE_COUNT = len(os.sched_getaffinity(0))
-# A slot is one test JVM. Most of them wait for servers, so even two cores have four slots.
-SLOT_COUNT = max(4, CORE_COUNT * 5 // 4)
-# The slowest modules, slowest first, with their number of JVMs and of tests that each JVM runs at once.
+# A slot is one running test. Most of them wait for servers, so even two cores have four slots.
+SLOT_COUNT = max(4, CORE_COUNT * 3 // 2)
+# The slowest modules, slowest first, with their number of JVMs and the number of tests that each
+# runs at once, as its junit-platform.properties states.
 PARALLELISM = {
-    "testing/integration-tests": (6, 1),
+    "testing/integration-tests": (3, 4),
     "connectors/postgresql": (8, 1),
     "connectors/kafka": (4, 1),
-    "monitor": (2, 3),
-    "cli": (3, 1),
-    "connectors/opensearch": (2, 1),
+    "monitor": (2, 4),
+    "cli": (2, 4),
+    "connectors/opensearch": (3, 1),
     "agent": (2, 1),
     "core": (2, 1),
     "connectors/rocksdb": (1, 1),
