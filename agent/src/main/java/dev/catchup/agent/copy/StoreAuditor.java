@@ -22,6 +22,7 @@ import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.projection.Hashers;
+import dev.catchup.protocol.FieldStorageCodec;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.spi.ConfigurationMismatchException;
@@ -323,6 +324,7 @@ final class StoreAuditor implements AutoCloseable {
     AuditRequest header =
         requestHeader.toBuilder()
             .putAllSchemaFingerprints(reader.getSchemaFingerprints())
+            .addAllTableStorage(FieldStorageCodec.encodeFields(reader.describeFields()))
             .setIsSecondRead(isSecondRead)
             .build();
     for (RoundBatch batch : RoundBatch.createBatches(rounds)) {

@@ -10,11 +10,14 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.SourceSchema;
+import dev.catchup.spi.copy.FieldStorage;
 import dev.catchup.spi.copy.KeyListing;
 import dev.catchup.spi.copy.Scrub;
+import dev.catchup.spi.copy.TypedStorage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -100,6 +103,12 @@ final class StoreReader {
   /** Identifies, by shard, the source's schema under which the index was read. */
   Map<Integer, Long> getSchemaFingerprints() {
     return schemaFingerprints;
+  }
+
+  Map<ShardId, List<FieldStorage>> describeFields() {
+    return feed.findCapability(TypedStorage.class)
+        .map(TypedStorage::describeFields)
+        .orElse(Map.of());
   }
 
   Duration getReorderingWindow() {

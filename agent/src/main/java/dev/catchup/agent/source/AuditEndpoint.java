@@ -11,6 +11,7 @@ import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.protocol.AuditCodec;
+import dev.catchup.protocol.FieldStorageCodec;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.SchemaCodec;
 import dev.catchup.protocol.v1.AuditRequest;
@@ -158,7 +159,7 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     }
     long snapshotNanos =
         arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.getSnapshotAgeMillis());
-    return runRound(view, shard, key, message, snapshotNanos, arrivalNanos);
+    return runRound(view, shard, key, request, message, snapshotNanos, arrivalNanos);
   }
 
   private static boolean mayHaveRowBefore(
@@ -187,6 +188,7 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
       AuditedView view,
       FollowedShard shard,
       SessionKey key,
+      AuditRequest request,
       CopyMessageProto message,
       long snapshotNanos,
       long arrivalNanos)
@@ -213,7 +215,7 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
                   .map(Refusal::new)
               : Optional.empty();
       if (replacement.isEmpty() && reply instanceof SourceMessage.Evaluation evaluation) {
-        replacement = reviseEvaluation(view, message.getShard(), shard, key, evaluation);
+        replacement = reviseEvaluation(view, request, message.getShard(), shard, key, evaluation);
       }
       // The session would not repeat the states that the copy agent has not received.
       replacement.ifPresent(_ -> shard.discardSession(key));
@@ -233,6 +235,7 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
    */
   private static Optional<SourceMessage> reviseEvaluation(
       AuditedView view,
+      AuditRequest request,
       int shardNumber,
       FollowedShard shard,
       SessionKey key,
@@ -241,7 +244,13 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     Optional<SourceMessage> revised =
         changeCheck.reviseEvaluation(key, evaluation, view.sourcePaths());
     return revised.orElse(evaluation) instanceof SourceMessage.Evaluation remaining
-        ? view.alternatives().reviseEvaluation(shardNumber, shard, remaining).or(() -> revised)
+        ? view.alternatives()
+            .reviseEvaluation(
+                shardNumber,
+                shard,
+                remaining,
+                () -> FieldStorageCodec.decodeFields(request, shardNumber))
+            .or(() -> revised)
         : revised;
   }
 

@@ -7,8 +7,8 @@ import java.time.Duration;
 
 /**
  * Follows the storage of one copy. Confined to one thread. Its capabilities are {@link Scrub},
- * {@link KeyListing}, {@link RecordLookup}, {@link SchemaDependent}, {@link ResumableCopy.Reader}
- * and {@link IdleMaintenance}.
+ * {@link KeyListing}, {@link RecordLookup}, {@link SchemaDependent}, {@link TypedStorage}, {@link
+ * ResumableCopy.Reader} and {@link IdleMaintenance}.
  */
 public interface CopyReader extends Closeable {
   /**

@@ -146,6 +146,17 @@ class WatermarkSourceTest extends PipelineTestBase {
   }
 
   @Test
+  void statesThatMeaningOfNumberIsUndeclaredButNotThatOfLsn() throws IOException {
+    MapOptions options =
+        new MapOptions(Map.of("url", copy.getUrl(), "query", "VALUES (0, '16'), (1, '0/10')"));
+    try (WatermarkSource.Reader reader =
+        new PostgresWatermarkConnector().configure(options).openReader(listShards(0, 1))) {
+      assertThat(reader.readWatermarks().values())
+          .isEqualTo(ShardId.indexById(Map.of(0, new Watermark(16, false), 1, Watermark.of(16))));
+    }
+  }
+
+  @Test
   void slowQueryTimesOutAndLeavesTheReaderUsable() throws Exception {
     String query = "SELECT 0, count(*) FROM t, pg_sleep(id * 100)";
     copy.executeSql("INSERT INTO t VALUES (1)");

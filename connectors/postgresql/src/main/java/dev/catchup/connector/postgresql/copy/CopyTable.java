@@ -27,6 +27,7 @@ import dev.catchup.spi.ShardProblem;
 import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.copy.CopyBatch;
 import dev.catchup.spi.copy.CopyCondition;
+import dev.catchup.spi.copy.FieldStorage;
 import dev.catchup.spi.copy.Scrub;
 import dev.catchup.spi.copy.Watermark;
 import java.io.IOException;
@@ -76,6 +77,11 @@ final class CopyTable {
   private SubscriptionProgress subscription = new SubscriptionProgress();
   private Map<Integer, SourceSchema> sourceSchemas = Map.of();
   private boolean hasNewSourceSchemas;
+  private List<FieldStorage> fields = List.of();
+
+  /** The catalog's version as of {@code fields}. */
+  private @Nullable String describedVersion;
+
   private @Nullable TableSession session;
   private @Nullable PendingSnapshot pendingSnapshot;
   private @Nullable IOException failure;
@@ -99,6 +105,10 @@ final class CopyTable {
 
   @Nullable IOException getFailure() {
     return failure;
+  }
+
+  List<FieldStorage> getFields() {
+    return fields;
   }
 
   boolean isFollowing() {
@@ -219,6 +229,10 @@ final class CopyTable {
       throws SQLException, IOException {
     // The selector chooses other columns for another source schema.
     getFollower().finishRead(hasNewSourceSchemas ? null : catalogVersion, createListener(batch));
+    if (hasNewSourceSchemas || catalogVersion == null || !catalogVersion.equals(describedVersion)) {
+      fields = selector.describeFields(getSession().getConnection(), getFollower().getSchema());
+      describedVersion = catalogVersion;
+    }
     hasNewSourceSchemas = false;
     if (!getFeed().mapper().isCurrent(selector)) {
       throw new SnapshotRequiredException("the source's key or columns changed");

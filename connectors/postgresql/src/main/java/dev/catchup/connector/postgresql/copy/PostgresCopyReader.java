@@ -17,15 +17,18 @@ import dev.catchup.spi.ShardId;
 import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.copy.CopyBatch;
 import dev.catchup.spi.copy.CopyReader;
+import dev.catchup.spi.copy.FieldStorage;
 import dev.catchup.spi.copy.KeyListing;
 import dev.catchup.spi.copy.RecordLookup;
 import dev.catchup.spi.copy.SchemaDependent;
 import dev.catchup.spi.copy.Scrub;
+import dev.catchup.spi.copy.TypedStorage;
 import dev.catchup.spi.copy.Visibility;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +42,13 @@ import org.slf4j.LoggerFactory;
  * Follows the tables of a copy through one slot. A table that fails affects only its own shards.
  */
 final class PostgresCopyReader
-    implements CopyReader, Scrub, KeyListing, RecordLookup, SchemaDependent, IdleMaintenance {
+    implements CopyReader,
+        Scrub,
+        KeyListing,
+        RecordLookup,
+        SchemaDependent,
+        TypedStorage,
+        IdleMaintenance {
   private interface TableStep {
     void run(CopyTable table) throws SQLException, IOException;
   }
@@ -94,6 +103,17 @@ final class PostgresCopyReader
       table.reportFailure(batch);
     }
     return visibility.getVisibility();
+  }
+
+  @Override
+  public Map<ShardId, List<FieldStorage>> describeFields() {
+    Map<ShardId, List<FieldStorage>> fields = new HashMap<>();
+    for (CopyTable table : tables) {
+      if (!table.getFields().isEmpty()) {
+        table.getShards().forEach(shard -> fields.put(ShardId.of(shard), table.getFields()));
+      }
+    }
+    return fields;
   }
 
   @Override

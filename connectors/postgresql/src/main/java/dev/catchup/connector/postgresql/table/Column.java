@@ -84,7 +84,7 @@ public record Column(
   }
 
   /** The driver would decode a {@code bytea}; it leaves every other type in its text form. */
-  String formatSelectExpression() {
+  public String formatSelectExpression() {
     return outputFunction.equals("byteaout") ? quotedName + "::text" : quotedName;
   }
 

@@ -58,11 +58,16 @@ record CustomQuery(String sql, WatermarkValue value) implements WatermarkQuery {
         value
             .parseWatermark(text.strip())
             .ifPresentOrElse(
-                position -> watermarks.put(shard, Watermark.of(position)),
+                position -> watermarks.put(shard, createWatermark(text, position)),
                 () -> failures.put(shard, createPositionProblem(shard)));
       }
     }
     return new Watermarks(watermarks, failures);
+  }
+
+  /** An LSN is the end of the last applied commit, and also the next byte to read. */
+  private Watermark createWatermark(String text, long position) {
+    return text.contains("/") ? Watermark.of(position) : value.createWatermark(position);
   }
 
   private static ShardId readShard(ResultSet result) throws SQLException, IOException {
