@@ -1,5 +1,6 @@
 package dev.catchup.connector.kafka.format;
 
+import dev.catchup.connector.support.value.CanonicalFloat;
 import dev.catchup.spi.JsonNull;
 import dev.catchup.spi.Options;
 import java.time.DateTimeException;
@@ -256,7 +257,7 @@ final class ValueDecoder {
     return elements
         .asArray()
         .valueStream()
-        .map(element -> NumberText.formatFloat(element.doubleValue(), true))
+        .map(element -> CanonicalFloat.formatFloat(element.doubleValue(), true))
         .collect(Collectors.joining(",", "[", "]"));
   }
 
@@ -267,7 +268,9 @@ final class ValueDecoder {
         .sorted(Comparator.comparingInt(entry -> Integer.parseInt(entry.getKey())))
         .map(
             entry ->
-                entry.getKey() + ":" + NumberText.formatFloat(entry.getValue().doubleValue(), true))
+                entry.getKey()
+                    + ":"
+                    + CanonicalFloat.formatFloat(entry.getValue().doubleValue(), true))
         .collect(Collectors.joining(",", "{", "}/" + vector.required("dimensions").intValue()));
   }
 }
