@@ -1,5 +1,6 @@
 package dev.catchup.agent.source;
 
+import dev.catchup.agent.checkpoint.CheckpointFormat;
 import dev.catchup.agent.support.UnaryCalls;
 import dev.catchup.protocol.v1.DeleteCheckRequest;
 import dev.catchup.protocol.v1.DeleteCheckResponse;
@@ -47,6 +48,11 @@ public final class FeedEndpoint extends FingerprintFeedGrpc.FingerprintFeedImplB
 
   private FeedResponse createResponse(FeedRequest request) throws StatusException {
     SourceReplica replica = getReplica(request.getCompatibilityHash());
+    if (request.getCheckpointVersion() < CheckpointFormat.VERSION) {
+      // A standby that cannot parse a resume token would discard its history.
+      throw UnaryCalls.createUnavailableError(
+          "its resume tokens need checkpoint version " + CheckpointFormat.VERSION);
+    }
     FeedResponse.Builder response = FeedResponse.newBuilder();
     long remainingCount = MAX_ENTRY_COUNT;
     for (Map.Entry<Integer, FeedCursor> cursor : request.getCursorsMap().entrySet()) {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CheckpointFormatTest {
-  private static final int RELEASED_VERSION = 6;
+  private static final int RELEASED_VERSION = 7;
 
   @Test
   void savesCheckpointWithVersionThatEarlierReleasesRefuse(@TempDir Path path) throws IOException {

@@ -2,6 +2,7 @@ package dev.catchup.agent.source.peer;
 
 import com.google.common.util.concurrent.ListenableFuture;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
+import dev.catchup.agent.checkpoint.CheckpointFormat;
 import dev.catchup.agent.checkpoint.StateIdentity;
 import dev.catchup.agent.checkpoint.TransferFile;
 import dev.catchup.agent.migration.ReleasedBindings;
@@ -69,7 +70,10 @@ final class PeerClient implements AutoCloseable {
     return FingerprintFeedGrpc.newBlockingStub(getChannel(peer))
         .withDeadlineAfter(DESCRIBE_TIMEOUT)
         .readFingerprints(
-            request.setCompatibilityHash(identity.computeCompatibilityHash()).build());
+            request
+                .setCheckpointVersion(CheckpointFormat.VERSION)
+                .setCompatibilityHash(identity.computeCompatibilityHash())
+                .build());
   }
 
   DeleteCheckResponse checkDeletes(NodeAddress peer, DeleteCheckRequest.Builder request) {
