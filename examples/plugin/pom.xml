@@ -47,6 +47,9 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoTests>true</failIfNoTests>
+          <environmentVariables>
+            <LC_ALL>C</LC_ALL>
+          </environmentVariables>
         </configuration>
       </plugin>
     </plugins>
