@@ -126,6 +126,14 @@ final class EntryIngester implements SourceBatch.Consumer, SourceBatch.StateHold
               shard,
               target ->
                   target.deleteAllRecords(truncation.position(), truncation.commitTimeMillis()));
+      case SourceEvent.PartialTruncation truncation ->
+          addSchemaChange(
+              shard,
+              target -> {
+                synchronized (target) {
+                  target.getState().markTruncation(truncation.position());
+                }
+              });
       case SourceEvent.PendingEntry entry -> appendPendingEntry(shard, entry);
       case SourceEvent.PendingReset _ -> addCall(shard, FollowedShard::clearPendingEntries);
       case SourceEvent.CheckpointRequest _ -> recovery.requestCheckpoint(shard);

@@ -248,26 +248,27 @@ public final class SourceShard {
     return true;
   }
 
-  /** Returns a position at or above the last {@link #deleteAllRecords}, which is not saved. */
+  /** Returns a position at or above the last {@link #markTruncation}, which is not saved. */
   public long getTruncationBound() {
     return Math.max(lastTruncationPosition, restoredPosition);
   }
 
-  /** Deletes every live key at {@code position}. */
-  public void deleteAllRecords(long position, long commitNanos) {
+  public void markTruncation(long position) {
     lastTruncationPosition = Math.max(lastTruncationPosition, position);
+  }
+
+  public void deleteAllRecords(long position, long commitNanos) {
+    markTruncation(position);
     // Reserving an entry can purge deleted keys and move slots, so repeat until none is live.
-    boolean hasDeleted = position >= lastPosition;
-    while (hasDeleted) {
+    for (boolean hasDeleted = position >= lastPosition; hasDeleted; ) {
       hasDeleted = false;
       for (long slot = index.findNextSlot(0);
           slot != NO_SLOT;
           slot = index.findNextSlot(slot + 1)) {
         if (!index.isDeleted(slot)) {
-          long high = index.getKeyHigh(slot);
-          long low = index.getKeyLow(slot);
+          KeyId key = new KeyId(index.getKeyHigh(slot), index.getKeyLow(slot));
           retention.reserveEntry();
-          writeVersion(index.findSlot(high, low), position, null, commitNanos);
+          writeVersion(index.findSlot(key), position, null, commitNanos);
           hasDeleted = true;
         }
       }
@@ -276,8 +277,7 @@ public final class SourceShard {
 
   /**
    * Gives up the history through {@code position}, where entries may have been compacted away.
-   * Deleted keys stay until {@link #trimHistory}, so that a skipped delete is named by its
-   * position.
+   * Deleted keys stay until {@link #trimHistory}, so a skipped delete keeps its position.
    */
   public void markCompacted(long position) {
     retention.markCompacted(position);

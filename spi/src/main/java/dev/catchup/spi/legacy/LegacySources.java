@@ -39,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -206,18 +205,6 @@ public final class LegacySources {
     public List<Map<String, String>> splitKeys(ShardId shard, List<String> keys)
         throws IOException {
       return old.splitKeys(shard.number(), keys);
-    }
-
-    @Override
-    public Map<Long, Long> readCommitTimes(ShardId shard, SortedSet<Long> positions)
-        throws IOException {
-      return old.readCommitTimes(shard.number(), positions);
-    }
-
-    @Override
-    public Map<Long, byte[]> readRecordKeys(ShardId shard, SortedSet<Long> positions)
-        throws IOException {
-      return old.readRecordKeys(shard.number(), positions);
     }
 
     @Override

@@ -19,6 +19,7 @@ public sealed interface SourceEvent
         SourceEvent.Schema,
         SourceEvent.UndecodableEntry,
         SourceEvent.Truncation,
+        SourceEvent.PartialTruncation,
         SourceEvent.PendingEntry,
         SourceEvent.PendingReset,
         SourceEvent.CheckpointRequest,
@@ -94,6 +95,12 @@ public sealed interface SourceEvent
    * position of this shard's next entry, which may thus follow a head at its position.
    */
   record Truncation(long position, long commitTimeMillis) implements SourceEvent {}
+
+  /**
+   * The deletes that follow at {@code position} are a truncation of some of the shard's records. It
+   * may take the position of the next entry, as a {@link Truncation} may.
+   */
+  record PartialTruncation(long position) implements SourceEvent {}
 
   /**
    * An entry above the head, which an open transaction keeps from being delivered. An applier that

@@ -68,11 +68,11 @@ final class Pipeline implements AutoCloseable {
     }
     producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
     Source source =
-        new dev.catchup.spi.legacy.LegacySources.SourceAdapter(
-            new KafkaSourceConnector()
-                .configure(
-                    new MapOptions(
-                        Map.of("bootstrap_servers", kafka.getBootstrapServers(), "topic", topic))));
+        new KafkaSourceConnector()
+            .configure(
+                new MapOptions(
+                    Map.of("bootstrap_servers", kafka.getBootstrapServers(), "topic", topic)),
+                SHARD_COUNT);
     store = kind.createFixture(directory);
     Copy copy = decorator.apply(store.configureCopy(projection.getFields()));
     agents = new AgentGroup(directory, source, copy, projection);

@@ -7,8 +7,9 @@ import dev.catchup.connector.kafka.source.KafkaSource;
 import dev.catchup.connector.support.http.CredentialTransport;
 import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.Options;
-import dev.catchup.spi.Source;
-import dev.catchup.spi.SourceConnector;
+import dev.catchup.spi.source.Source;
+import dev.catchup.spi.source.SourceConnector;
+import dev.catchup.spi.source.SourceTraits;
 import java.util.Set;
 
 /** Reads a Kafka topic whose partition N is shard N. */
@@ -16,11 +17,6 @@ public final class KafkaSourceConnector implements SourceConnector {
   @Override
   public String getName() {
     return "kafka";
-  }
-
-  @Override
-  public Source configure(Options options) {
-    return configure(options, Integer.MAX_VALUE);
   }
 
   @Override
@@ -45,12 +41,10 @@ public final class KafkaSourceConnector implements SourceConnector {
   }
 
   @Override
-  public boolean hasCrossShardEntries(Options options) {
-    return RecordFormat.Name.parseOptions(options) == RecordFormat.Name.DEBEZIUM;
-  }
-
-  @Override
-  public boolean distinguishesJsonNull(Options options) {
-    return RecordFormat.decodesJsonColumns(options);
+  public SourceTraits getTraits(Options options) {
+    return new SourceTraits(
+        false,
+        RecordFormat.Name.parseOptions(options) == RecordFormat.Name.DEBEZIUM,
+        RecordFormat.decodesJsonColumns(options));
   }
 }

@@ -294,6 +294,35 @@ class KafkaPipelineTest {
   }
 
   @Test
+  void truncatesOnlyNamedTableOfRoutedTopic() throws Exception {
+    recreateTopic(List.of(0), Map.of());
+    String event =
+        "{'op':'%s','after':{'title':'title'},'source':{'lsn':%d,'table':'%s'}}".replace('\'', '"');
+    producer
+        .send(new ProducerRecord<>(topic, "{\"id\":1}", event.formatted("c", 1, "orders_2026")))
+        .get();
+    producer
+        .send(new ProducerRecord<>(topic, "{\"id\":2}", event.formatted("c", 2, "orders_2027")))
+        .get();
+    producer.send(new ProducerRecord<>(topic, null, event.formatted("t", 3, "orders_2026"))).get();
+    titlesByKey.put("2", "title");
+    commitOffset(3);
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 2);
+    auditor.waitForVerdict("replica", "CAUGHT_UP", 2);
+
+    titlesByKey.clear();
+    auditor.waitForFinding("sink", "absent", "2");
+    titlesByKey.putAll(Map.of("1", "title", "2", "title"));
+    auditor.waitForStatus(
+        "sink",
+        0,
+        "MISSING",
+        verdict ->
+            verdict.get("findings").size() == 1
+                && verdict.at("/findings/0/kind").asString().equals("unexpected"));
+  }
+
+  @Test
   void completesToastPlaceholderInSourceAndReplica() throws Exception {
     writeRow(producer, "1", "large");
     String event = "{\"op\":\"u\",\"after\":{\"title\":\"__debezium_unavailable_value\"}}";
@@ -306,13 +335,17 @@ class KafkaPipelineTest {
 
   /** Audits a follower whose first segment holds key 1, on a topic with the default retention. */
   private void auditTwoSegments() throws Exception {
-    auditor.stopAgent();
-    admin.deleteTopics(List.of(topic)).all().get();
-    createTopic(List.of(1, 0), Map.of("internal.segment.bytes", "800"));
+    recreateTopic(List.of(1, 0), Map.of("internal.segment.bytes", "800"));
     writeRow(producer, "1", "x".repeat(500));
     writeRow(producer, "2", "x".repeat(500));
-    auditor.startAgent();
     auditor.waitForVerdict("replica", "CAUGHT_UP", 1);
+  }
+
+  private void recreateTopic(List<Integer> replicas, Map<String, String> config) throws Exception {
+    auditor.stopAgent();
+    admin.deleteTopics(List.of(topic)).all().get();
+    createTopic(replicas, config);
+    auditor.startAgent();
   }
 
   private void trimFirstSegment() throws Exception {

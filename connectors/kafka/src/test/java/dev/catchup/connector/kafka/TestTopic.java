@@ -3,7 +3,7 @@ package dev.catchup.connector.kafka;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.contract.MapOptions;
-import dev.catchup.spi.Source;
+import dev.catchup.spi.source.Source;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -59,7 +59,7 @@ public record TestTopic(TestCluster cluster, String name) {
   }
 
   public Source configureSource(Map<String, Object> overrides) {
-    return new KafkaSourceConnector().configure(createOptions(overrides));
+    return new KafkaSourceConnector().configure(createOptions(overrides), Integer.MAX_VALUE);
   }
 
   private void createPartitions(List<Integer> firstShardReplicas, Map<String, String> config)

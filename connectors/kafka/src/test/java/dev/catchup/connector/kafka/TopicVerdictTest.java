@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Maps;
 import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.connector.kafka.client.RecordFetcher;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.kafka.clients.admin.Admin;
@@ -395,10 +397,10 @@ class TopicVerdictTest {
   }
 
   private void createTopic(int partitionCount, Map<String, String> config) throws Exception {
-    admin
-        .createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1).configs(config)))
-        .all()
-        .get();
+    // Not every broker compacts.
+    Map<Integer, List<Integer>> replicas =
+        Maps.toMap(IntStream.range(0, partitionCount).iterator(), _ -> List.of(0));
+    admin.createTopics(List.of(new NewTopic(topic, replicas).configs(config))).all().get();
   }
 
   private void startAuditor(String sourceKeys, String sourceOptions, String copyOptions)

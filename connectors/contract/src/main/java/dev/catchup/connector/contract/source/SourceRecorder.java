@@ -155,6 +155,8 @@ public class SourceRecorder implements SourceBatch.Consumer {
         addEntry(shard, truncation.position(), "*=null");
         getShard(shard).truncationPosition = truncation.position();
       }
+      case SourceEvent.PartialTruncation truncation ->
+          getShard(shard).truncationPosition = truncation.position();
       case SourceEvent.PendingEntry entry ->
           getShard(shard).pendingKeys.put(entry.position(), new String(entry.key(), UTF_8));
       case SourceEvent.PendingReset _ -> getShard(shard).pendingKeys.clear();

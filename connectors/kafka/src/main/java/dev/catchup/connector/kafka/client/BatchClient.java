@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientRequest;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -36,6 +38,8 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.DescribeLogDirsRequest;
+import org.apache.kafka.common.requests.DescribeLogDirsResponse;
 import org.apache.kafka.common.requests.DescribeQuorumRequest;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -159,6 +163,25 @@ public final class BatchClient implements AutoCloseable {
                 end.errorCode() == Errors.NONE.code()
                     && Objects.equals(end.leaderEpoch(), epochs.get(end.partition())))
         .collect(Collectors.toMap(end -> end.partition(), end -> end.endOffset()));
+  }
+
+  /** Returns the bytes of the replica on {@code broker}; empty if the principal may not ask. */
+  public OptionalLong findLogSize(Node broker, TopicPartition partition) throws IOException {
+    DescribeLogDirsRequestData request = new DescribeLogDirsRequestData();
+    request
+        .topics()
+        .add(
+            new DescribeLogDirsRequestData.DescribableLogDirTopic()
+                .setTopic(partition.topic())
+                .setPartitions(List.of(partition.partition())));
+    var response =
+        (DescribeLogDirsResponse) sendRequest(broker, new DescribeLogDirsRequest.Builder(request));
+    return response.data().results().stream()
+        .flatMap(directory -> directory.topics().stream())
+        .flatMap(topic -> topic.partitions().stream())
+        .filter(replica -> !replica.isFutureKey())
+        .mapToLong(replica -> replica.partitionSize())
+        .findFirst();
   }
 
   /**

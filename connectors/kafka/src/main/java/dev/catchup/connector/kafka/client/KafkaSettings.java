@@ -50,8 +50,8 @@ public final class KafkaSettings {
   private static final int LOOKUP_FETCH_BYTE_COUNT = 16 << 10;
 
   /**
-   * An admin client applies no request timeout to the handshake of a connection. Only this timeout,
-   * five minutes by default, ends one that was accepted and never answered.
+   * An admin client can keep a connection that was accepted and never answered until this timeout,
+   * which is five minutes by default.
    */
   private static final Duration ADMIN_IDLE_TIMEOUT = Duration.ofSeconds(10);
 

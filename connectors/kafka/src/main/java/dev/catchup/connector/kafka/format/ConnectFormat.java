@@ -81,10 +81,11 @@ final class ConnectFormat implements RecordFormat {
         operation.equals("t")
             ? Change.createTruncation()
             : decodeChange(key, id -> decodeEvent(id, operation, message));
-    JsonNode lsn = message.payload().path("source").path("lsn");
-    return lsn.isIntegralNumber() && lsn.canConvertToLong()
-        ? change.withSourceLsn(lsn.longValue())
-        : change;
+    JsonNode source = message.payload().path("source");
+    JsonNode lsn = source.path("lsn");
+    return change.withOrigin(
+        formatTable(source),
+        lsn.isIntegralNumber() && lsn.canConvertToLong() ? lsn.longValue() : Change.NO_LSN);
   }
 
   @Override
@@ -112,6 +113,13 @@ final class ConnectFormat implements RecordFormat {
                     || payload.path("source").isObject()
                     || isImage(payload.path("after"))
                     || isImage(payload.path("before")))));
+  }
+
+  private static String formatTable(JsonNode source) {
+    String table = source.path("table").asString("");
+    return table.isEmpty()
+        ? Change.UNKNOWN_TABLE
+        : source.path("db").asString("") + "." + source.path("schema").asString("") + "." + table;
   }
 
   private static boolean isImage(JsonNode member) {

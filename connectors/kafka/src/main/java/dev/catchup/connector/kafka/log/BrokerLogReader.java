@@ -5,15 +5,26 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import dev.catchup.connector.kafka.client.RecordFetcher;
 import dev.catchup.connector.kafka.format.PartitionDecoder;
-import dev.catchup.spi.CopyReader;
-import dev.catchup.spi.CopyReader.ScrubStep;
-import dev.catchup.spi.CopySink;
+import dev.catchup.connector.kafka.format.ToastSearch;
+import dev.catchup.connector.support.pacing.Polling;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.ShardProblem;
+import dev.catchup.spi.copy.CopyBatch;
+import dev.catchup.spi.copy.CopyCondition;
+import dev.catchup.spi.copy.CopyEvent;
+import dev.catchup.spi.copy.CopyReader;
+import dev.catchup.spi.copy.KeyListing;
+import dev.catchup.spi.copy.RecordLookup;
+import dev.catchup.spi.copy.ResumableCopy;
+import dev.catchup.spi.copy.Scrub;
+import dev.catchup.spi.copy.Visibility;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,12 +33,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the replicas in one log directory. It keeps no file open between calls. */
-final class BrokerLogReader implements CopyReader {
+final class BrokerLogReader
+    implements CopyReader, ResumableCopy.Reader, Scrub, KeyListing, RecordLookup {
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(50);
   private static final int CHECKPOINT_VERSION = 3;
 
   private final BrokerLog log;
   private final RowHasher hasher;
-  private final @Nullable RecordFetcher fetcher;
+  private final @Nullable ToastSearch search;
   private final DecoderPool decoders;
   private final Map<Integer, ReplicaFollower> replicas = new TreeMap<>();
   private final @Nullable LeaderClient leaders;
@@ -38,9 +51,12 @@ final class BrokerLogReader implements CopyReader {
   BrokerLogReader(BrokerLog log, Set<Integer> shards, RowHasher hasher) {
     this.log = log;
     this.hasher = hasher;
-    fetcher = log.cluster() == null ? null : new RecordFetcher(log.cluster(), "catchup-log");
+    search =
+        log.cluster() == null
+            ? null
+            : new ToastSearch(log.format(), new RecordFetcher(log.cluster(), "catchup-log"));
     decoders = new DecoderPool(hasher, Runtime.getRuntime().availableProcessors());
-    shards.forEach(shard -> replicas.put(shard, new ReplicaFollower(log, shard, fetcher)));
+    shards.forEach(shard -> replicas.put(shard, new ReplicaFollower(log, shard, search)));
     leaders = log.cluster() == null ? null : new LeaderClient(log.cluster());
     scrubber = new LogScrubber(List.copyOf(replicas.values()), log.disk());
   }
@@ -53,7 +69,7 @@ final class BrokerLogReader implements CopyReader {
     }
     for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
       int shard = input.readInt();
-      replicas.getOrDefault(shard, new ReplicaFollower(log, shard, fetcher)).readCheckpoint(input);
+      replicas.getOrDefault(shard, new ReplicaFollower(log, shard, search)).readCheckpoint(input);
     }
   }
 
@@ -68,7 +84,18 @@ final class BrokerLogReader implements CopyReader {
   }
 
   @Override
-  public void readChanges(CopySink sink) throws IOException {
+  public Visibility poll(CopyBatch output, Duration maxWait) throws IOException {
+    return Polling.pollCopy(
+        output,
+        maxWait,
+        IDLE_INTERVAL,
+        () -> {
+          readChanges(output);
+          return Visibility.IMMEDIATE;
+        });
+  }
+
+  private void readChanges(CopyBatch output) throws IOException {
     if (!Files.isDirectory(log.directory())) {
       throw new IOException("the log directory " + log.directory() + " does not exist");
     }
@@ -85,7 +112,7 @@ final class BrokerLogReader implements CopyReader {
     Map<Integer, IOException> failures =
         decoders.readReplicas(
             replicas.values(),
-            sink,
+            output,
             (replica, writer, mustYield) ->
                 replica.readChanges(
                     checkpoint,
@@ -103,9 +130,9 @@ final class BrokerLogReader implements CopyReader {
               ? "cannot read the replica: " + failures.get(shard)
               : findProblem(replica, leaders == null || committedOffsets.containsKey(shard));
       if (problem != null) {
-        sink.markUnavailable(shard, problem);
+        output.getShard(shard).setProblem(ShardProblem.unavailable(problem));
       } else {
-        stateConditions(replica, sink);
+        stateConditions(replica, output);
       }
     }
   }
@@ -129,36 +156,45 @@ final class BrokerLogReader implements CopyReader {
         : null;
   }
 
-  private void stateConditions(ReplicaFollower replica, CopySink sink) {
+  private void stateConditions(ReplicaFollower replica, CopyBatch output) {
     int shard = replica.getShard();
     retention
         .findFirstOffset(shard, replica.getStartOffset())
-        .ifPresent(offset -> sink.setFirstPosition(shard, offset));
+        .ifPresent(
+            offset -> output.getShard(shard).addCondition(new CopyCondition.FirstPosition(offset)));
     if (replica.getDamagedOffset() != LogCursor.NO_DAMAGE) {
-      sink.markRowsUnreadable(shard);
-      sink.markStorageDamaged(
-          shard,
-          "the replica's log is damaged at offset %d, where consumers and followers would fail; replicate the partition to this broker again"
-              .formatted(replica.getDamagedOffset()));
+      output.getShard(shard).addEvent(new CopyEvent.RowsUnreadable());
+      output
+          .getShard(shard)
+          .addCondition(
+              new CopyCondition.StorageDamaged(
+                  "the replica's log is damaged at offset %d, where consumers and followers would fail; replicate the partition to this broker again"
+                      .formatted(replica.getDamagedOffset())));
     }
   }
 
   @Override
-  public ScrubStep scrubStorage(long maxByteCount) {
+  public Scrub.Step scrubStorage(long maxByteCount) {
     return scrubber.scrubFiles(maxByteCount);
   }
 
   @Override
-  public void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
-    getReplica(shard).createSearch().listKeys(consumer);
+  public Duration estimateRescanDuration(long recordCount) {
+    return Duration.ZERO; // It depends on the length of the log, which recordCount does not tell.
   }
 
   @Override
-  public List<RowFields> readRecord(int shard, byte[] key) throws IOException {
+  public void listKeys(ShardId shard, Consumer<byte[]> consumer) throws IOException {
+    getReplica(shard.number()).createSearch().listKeys(consumer);
+  }
+
+  @Override
+  public List<RowFields> readRecord(ShardId id, byte[] key) throws IOException {
+    int shard = id.number();
     byte[] document =
         getReplica(shard)
             .createSearch()
-            .findDocument(key, new PartitionDecoder(log.format(), fetcher, shard));
+            .findDocument(key, new PartitionDecoder(log.format(), search, shard));
     return document == null ? List.of() : List.of(RowWriter.hashFields(hasher, document));
   }
 
@@ -167,8 +203,8 @@ final class BrokerLogReader implements CopyReader {
     if (leaders != null) {
       leaders.close();
     }
-    if (fetcher != null) {
-      fetcher.close();
+    if (search != null) {
+      search.getFetcher().close();
     }
   }
 

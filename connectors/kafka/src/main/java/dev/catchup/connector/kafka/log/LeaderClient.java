@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import dev.catchup.connector.kafka.client.BatchClient;
 import dev.catchup.connector.kafka.client.CleanupPolicy;
-import dev.catchup.connector.kafka.client.Head;
 import dev.catchup.connector.kafka.client.KafkaSettings;
+import dev.catchup.connector.kafka.client.LeaderHead;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -82,7 +82,7 @@ final class LeaderClient implements AutoCloseable {
           int epoch = replicaEpochs.applyAsInt(shard);
           if (epoch >= head.leaderEpoch().orElse(Integer.MAX_VALUE)) {
             offsets.put(shard, head.offset());
-          } else if (epoch != Head.NO_EPOCH) {
+          } else if (epoch != LeaderHead.NO_EPOCH) {
             formerEpochs.put(shard, epoch);
           }
         });

@@ -1,6 +1,6 @@
 package dev.catchup.connector.kafka.log;
 
-import dev.catchup.spi.CopyReader.ScrubStep;
+import dev.catchup.spi.copy.Scrub;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -29,7 +29,7 @@ final class LogScrubber {
     this.replicas = replicas;
   }
 
-  ScrubStep scrubFiles(long maxByteCount) {
+  Scrub.Step scrubFiles(long maxByteCount) {
     if (tasks.isEmpty()) {
       planPass();
     }
@@ -52,7 +52,7 @@ final class LogScrubber {
         taskByteCount = 0;
       }
     }
-    return new ScrubStep(readByteCount, passByteCount, tasks.isEmpty());
+    return new Scrub.Step(readByteCount, passByteCount, tasks.isEmpty());
   }
 
   /** Bytes that are decoded later are checked against the CRCs of their batches at that time. */

@@ -1,10 +1,10 @@
 package dev.catchup.connector.kafka.log;
 
-import dev.catchup.connector.kafka.client.Head;
-import dev.catchup.connector.kafka.client.RecordFetcher;
+import dev.catchup.connector.kafka.client.LeaderHead;
 import dev.catchup.connector.kafka.format.Change;
 import dev.catchup.connector.kafka.format.PartitionDecoder;
 import dev.catchup.connector.kafka.format.RecordFormat;
+import dev.catchup.connector.kafka.format.ToastSearch;
 import dev.catchup.connector.kafka.log.LogCursor.LogReplacedException;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,19 +44,20 @@ final class ReplicaFollower {
   /** Null if the next read starts over. The scrub's thread reads it too. */
   private volatile @Nullable CommittedLog log;
 
+  private RowTables tables = new RowTables(true);
   private boolean hasChanged;
 
   /** The time of the first checkpoint that exceeded the readable end of the log. */
   private @Nullable FileTime shortfallTime;
 
-  ReplicaFollower(BrokerLog brokerLog, int shard, @Nullable RecordFetcher fetcher) {
+  ReplicaFollower(BrokerLog brokerLog, int shard, @Nullable ToastSearch search) {
     this.shard = shard;
     directory = brokerLog.directory().resolve(brokerLog.topic() + "-" + shard);
     storage =
         new ReplicaStorage(
             directory, brokerLog.disk(), new OtherReplicas(brokerLog.cluster(), shard));
     format = brokerLog.format();
-    decoder = new PartitionDecoder(format, fetcher, shard);
+    decoder = new PartitionDecoder(format, search, shard);
   }
 
   void readCheckpoint(DataInput input) throws IOException {
@@ -116,15 +118,15 @@ final class ReplicaFollower {
     return hasChanged && (current == null || !current.getCursor().isAtEnd());
   }
 
-  /** Returns the last leader epoch in the replica's log, or {@link Head#NO_EPOCH}. */
+  /** Returns the last leader epoch in the replica's log, or {@link LeaderHead#NO_EPOCH}. */
   int readLastEpoch() {
     try {
       List<String[]> epochs =
           CheckpointFiles.readEntries(
               directory.resolve("leader-epoch-checkpoint"), "\\d{1,9} \\d+");
-      return epochs.isEmpty() ? Head.NO_EPOCH : Integer.parseInt(epochs.getLast()[0]);
+      return epochs.isEmpty() ? LeaderHead.NO_EPOCH : Integer.parseInt(epochs.getLast()[0]);
     } catch (IOException _) {
-      return Head.NO_EPOCH; // The broker's checkpoint remains as a proof of commitment.
+      return LeaderHead.NO_EPOCH; // The broker's checkpoint remains as a proof of commitment.
     }
   }
 
@@ -168,14 +170,28 @@ final class ReplicaFollower {
       throws IOException {
     Change change =
         isDamaged ? format.decodeRecord(key, value) : decoder.decodeRecord(offset, key, value);
-    if (change.kind == Change.Kind.TRUNCATION) {
-      incompleteKeys.clear();
-    } else if (!isDamaged && !change.omittedColumns.isEmpty()) {
+    if (!isDamaged && !change.omittedColumns.isEmpty()) {
       incompleteKeys.add(ByteBuffer.wrap(change.key));
     } else if (!incompleteKeys.isEmpty()) {
       incompleteKeys.remove(ByteBuffer.wrap(change.key));
     }
     return change;
+  }
+
+  private void truncateTable(String table, long offset, RowWriter writer) throws IOException {
+    List<ByteBuffer> keys =
+        tables
+            .truncateTable(table, new LogSearch(storage, format, offset)::findTablesByKey)
+            .orElse(null);
+    if (keys == null) {
+      writer.resetShard(shard);
+      incompleteKeys.clear();
+      return;
+    }
+    for (ByteBuffer key : keys) {
+      writer.writeChange(shard, offset, Change.createChange(Utils.toArray(key), null));
+      incompleteKeys.remove(key);
+    }
   }
 
   /** Returns null unless {@code value} is a complete document. */
@@ -201,7 +217,7 @@ final class ReplicaFollower {
       writer.resetShard(shard);
       decoder.seekToOffset(0);
       incompleteKeys.clear();
-
+      tables = new RowTables(false);
       shortfallTime = null;
       hasChanged = true;
       current = new CommittedLog(storage);
@@ -213,6 +229,11 @@ final class ReplicaFollower {
           Math.max(checkpointOffset, committedOffset),
           (offset, key, value, isDamaged, storedValue) -> {
             Change change = decodeRecord(offset, key, value, isDamaged);
+            if (change.kind == Change.Kind.TRUNCATION && !isDamaged) {
+              truncateTable(change.table, offset, writer);
+              return;
+            }
+            tables.addChange(change, isDamaged);
             if (isDamaged) {
               writer.writeDamagedRecord(
                   shard,

@@ -1,16 +1,15 @@
 package dev.catchup.connector.kafka.log;
 
 import dev.catchup.connector.kafka.format.Change;
-import dev.catchup.spi.CopySink;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
-import java.util.ArrayList;
+import dev.catchup.spi.copy.CopyBatch;
+import dev.catchup.spi.copy.Watermark;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Hashes records on one thread, and passes them in batches to a sink that others share. */
+/** Hashes the records that one thread decodes, and adds them to their shards. */
 final class RowWriter {
   /** A record's position is its offset, so no member of the document is left out of its hash. */
   private static final String NO_POSITION_FIELD = "\0";
@@ -18,35 +17,30 @@ final class RowWriter {
   /** The hash of a malformed row matches no source document. */
   private static final byte[] DAMAGED_DOCUMENT = {};
 
-  private static final int BATCH_SIZE = 1024;
-
-  private final CopySink sink;
-  private final List<Runnable> pendingCalls = new ArrayList<>();
+  private final CopyBatch output;
   private final RowHasher hasher;
   private final RowHasher.JsonRowHasher jsonHasher;
 
-  RowWriter(RowHasher hasher, CopySink sink) {
-    this.sink = sink;
+  RowWriter(RowHasher hasher, CopyBatch output) {
+    this.output = output;
     this.hasher = hasher;
     jsonHasher = hasher.createJsonRowHasher(NO_POSITION_FIELD, new BitSet());
   }
 
   void resetShard(int shard) {
-    addCall(() -> sink.resetShard(shard));
+    output.getShard(shard).reset();
   }
 
   void setWatermark(int shard, long position) {
-    addCall(() -> sink.setWatermark(shard, position));
+    output.getShard(shard).setWatermark(Watermark.of(position));
   }
 
+  /** Takes any change but a truncation. */
   void writeChange(int shard, long offset, Change change) {
-    switch (change.kind) {
-      case TRUNCATION -> resetShard(shard);
-      case DELETE -> {
-        KeyId key = hashKey(change);
-        addCall(() -> sink.deleteRecord(shard, key));
-      }
-      case WRITE, UNDECODABLE -> putRecord(shard, offset, change, hashDocument(change.document));
+    if (change.kind == Change.Kind.DELETE) {
+      output.getShard(shard).deleteRecord(hashKey(change));
+    } else {
+      putRecord(shard, offset, change, hashDocument(change.document));
     }
   }
 
@@ -68,23 +62,15 @@ final class RowWriter {
         hashDocument(storedDocument != null && isComparable ? storedDocument : DAMAGED_DOCUMENT));
   }
 
-  /** Hashes each field of a stored document; see {@code CopyReader.readRecord}. */
+  /** Hashes each field of a stored document; see {@code RecordLookup}. */
   static RowFields hashFields(RowHasher hasher, byte[] document) {
     return hasher
         .createJsonRowHasher(NO_POSITION_FIELD, new BitSet())
         .hashFields(document, 0, document.length);
   }
 
-  void flushCalls() {
-    synchronized (sink) {
-      pendingCalls.forEach(Runnable::run);
-    }
-    pendingCalls.clear();
-  }
-
   private void putRecord(int shard, long offset, Change change, long rowHash) {
-    KeyId key = hashKey(change);
-    addCall(() -> sink.putRecord(shard, key, offset, rowHash));
+    output.getShard(shard).putRecord(hashKey(change), offset, rowHash);
   }
 
   private KeyId hashKey(Change change) {
@@ -93,12 +79,5 @@ final class RowWriter {
 
   private long hashDocument(byte[] document) {
     return jsonHasher.hashRow(document, 0, document.length).hash();
-  }
-
-  private void addCall(Runnable call) {
-    pendingCalls.add(call);
-    if (pendingCalls.size() == BATCH_SIZE) {
-      flushCalls();
-    }
   }
 }

@@ -21,11 +21,15 @@ class RecordFormatTest {
   @Test
   void keepsTheShardsOfDebeziumTopicOnTheSameAgents() {
     KafkaSourceConnector connector = new KafkaSourceConnector();
-    assertThat(connector.hasCrossShardEntries(new MapOptions(Map.of("format", "debezium"))))
+    assertThat(
+            connector
+                .getTraits(new MapOptions(Map.of("format", "debezium")))
+                .hasCrossShardEntries())
         .isTrue();
-    assertThat(connector.hasCrossShardEntries(new MapOptions(Map.of("format", "connect"))))
+    assertThat(
+            connector.getTraits(new MapOptions(Map.of("format", "connect"))).hasCrossShardEntries())
         .isFalse();
-    assertThat(connector.hasCrossShardEntries(new MapOptions(Map.of()))).isFalse();
+    assertThat(connector.getTraits(new MapOptions(Map.of())).hasCrossShardEntries()).isFalse();
   }
 
   /** An expected change is {@code key=document}, with no document if it is undecodable. */

@@ -1,10 +1,12 @@
 package dev.catchup.connector.kafka.log;
 
-import dev.catchup.connector.contract.CopyConnectorContract;
-import dev.catchup.connector.contract.CopyFixture;
+import dev.catchup.connector.contract.CopyFixture.Capability;
+import dev.catchup.connector.contract.copy.CopyConnectorContract;
+import dev.catchup.connector.contract.copy.CopyFixture;
 import dev.catchup.connector.kafka.LogDirectory;
-import dev.catchup.spi.Copy;
+import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.spi.Field;
+import dev.catchup.spi.copy.Copy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

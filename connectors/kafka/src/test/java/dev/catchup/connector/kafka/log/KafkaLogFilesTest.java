@@ -7,16 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.catchup.connector.contract.CopyFollower;
 import dev.catchup.connector.contract.Fuzzer;
 import dev.catchup.connector.contract.MapOptions;
-import dev.catchup.connector.contract.RecordingCopySink.Row;
+import dev.catchup.connector.contract.copy.CopyFollower;
+import dev.catchup.connector.contract.copy.CopyRecorder.Row;
 import dev.catchup.connector.kafka.KafkaLogConnector;
 import dev.catchup.connector.kafka.LogDirectory;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
-import dev.catchup.spi.Copy;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.copy.Copy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -73,7 +73,7 @@ class KafkaLogFilesTest {
     logs.appendBatches(0, 0, createBatch(0, "a"), createBatch(1, "b"));
     logs.setHighWatermark(0, 2);
     assertState(1, createRow("a", 0), createRow("b", 1));
-    assertThat(follower.getSink().getResetCount()).isOne();
+    assertThat(follower.getRecorder().getResetCount()).isOne();
   }
 
   @Test
@@ -84,7 +84,7 @@ class KafkaLogFilesTest {
       Copy copy = logs.configureCopy("127.0.0.1:" + silentBroker.getLocalPort());
       follower = new CopyFollower(copy, Set.of(0), hasher);
       List<Integer> unavailableShards = new ArrayList<>();
-      follower.getSink().setUnavailableShardConsumer(unavailableShards::add);
+      follower.setUnavailableShardConsumer(unavailableShards::add);
       follower.readChanges();
       assertThat(unavailableShards).containsExactly(0);
 
@@ -99,7 +99,8 @@ class KafkaLogFilesTest {
   void requiresBootstrapServers() {
     MapOptions options = new MapOptions(Map.of("path", Path.of("logs"), "topic", "documents"));
 
-    assertThatThrownBy(() -> new KafkaLogConnector().configure(options, List.of()))
+    assertThatThrownBy(
+            () -> new KafkaLogConnector().configure(options, LogDirectory.WHOLE_DOCUMENTS))
         .hasMessageContaining("bootstrap_servers");
   }
 
@@ -148,7 +149,7 @@ class KafkaLogFilesTest {
       for (int bit = 0; bit < Byte.SIZE; bit++) {
         LogDirectory.flipBit(logs.getSegment(0, 0), index, bit);
         assertThat(findDamagedRows(rows)).as("byte %d, bit %d", index, bit).isEqualTo(expectedRows);
-        assertThat(follower.getSink().getRows(0)).hasSize(4).contains(createRow("d", 3));
+        assertThat(follower.getRecorder().getRows(0)).hasSize(4).contains(createRow("d", 3));
         LogDirectory.flipBit(logs.getSegment(0, 0), index, bit);
       }
     }
@@ -170,7 +171,7 @@ class KafkaLogFilesTest {
     LogDirectory.flipBit(logs.getSegment(0, 0), "first");
     LogDirectory.flipBit(logs.getSegment(0, 0), "second");
     assertThat(findDamagedRows(rows)).isEqualTo(rows);
-    assertThat(follower.getSink().getRows(0)).contains(createRow("e", 4));
+    assertThat(follower.getRecorder().getRows(0)).contains(createRow("e", 4));
   }
 
   @Test
@@ -220,7 +221,7 @@ class KafkaLogFilesTest {
     logs.setHighWatermark(0, 2);
     LogDirectory.flipBit(logs.getSegment(0, 0), "title");
     List<Integer> unavailableShards = new ArrayList<>();
-    follower.getSink().setUnavailableShardConsumer(unavailableShards::add);
+    follower.setUnavailableShardConsumer(unavailableShards::add);
 
     follower.readChanges();
 
@@ -272,12 +273,12 @@ class KafkaLogFilesTest {
     LogDirectory.flipBit(damagedFile, byteIndex, 0);
     for (int passCount = 0; passCount < 2; passCount++) {
       assertThat(findDamagedRows(rows)).containsExactly(rows.getFirst());
-      assertThat(follower.getSink().getResetCount()).isEqualTo(2);
+      assertThat(follower.getRecorder().getResetCount()).isEqualTo(2);
     }
     // A new reader must not show the record as repaired before its first scrub pass.
     follower.close();
     follower.readChanges();
-    assertThat(follower.getSink().getRows(0)).doesNotContain(rows.getFirst());
+    assertThat(follower.getRecorder().getRows(0)).doesNotContain(rows.getFirst());
 
     LogDirectory.flipBit(damagedFile, byteIndex, 0);
     assertThat(findDamagedRows(rows)).isEmpty();
@@ -331,7 +332,7 @@ class KafkaLogFilesTest {
     follower.resumeReader(checkpoint);
     List<Row> rows = List.of(createRow("first", 0), createRow("second", 1), createRow("third", 2));
     assertThat(findDamagedRows(rows)).isEmpty();
-    assertThat(follower.getSink().getResetCount()).isOne();
+    assertThat(follower.getRecorder().getResetCount()).isOne();
 
     for (int offset = 0; offset < rows.size(); offset++) {
       String key = List.of("first", "second", "third").get(offset);
@@ -377,15 +378,15 @@ class KafkaLogFilesTest {
 
   private void assertState(long expectedWatermark, Row... expectedRows) throws IOException {
     follower.readChanges();
-    assertThat(follower.getSink().getRows(0)).containsExactlyInAnyOrder(expectedRows);
-    assertThat(follower.getSink().getWatermark(0)).isEqualTo(expectedWatermark);
+    assertThat(follower.getRecorder().getRows(0)).containsExactlyInAnyOrder(expectedRows);
+    assertThat(follower.getRecorder().getWatermark(0)).isEqualTo(expectedWatermark);
   }
 
   private List<Integer> listDamagedShards() throws IOException {
     follower.readChanges();
     follower.completeScrubPass();
     List<Integer> shards = new ArrayList<>();
-    follower.getSink().setUnavailableShardConsumer(shards::add);
+    follower.setUnavailableShardConsumer(shards::add);
     follower.readChanges();
     return List.copyOf(shards);
   }
@@ -393,7 +394,7 @@ class KafkaLogFilesTest {
   private List<Row> findDamagedRows(List<Row> expectedRows) throws IOException {
     follower.completeScrubPass();
     follower.readChanges();
-    List<Row> rows = follower.getSink().getRows(0);
+    List<Row> rows = follower.getRecorder().getRows(0);
     return expectedRows.stream().filter(row -> !rows.contains(row)).toList();
   }
 

@@ -3,14 +3,14 @@ package dev.catchup.connector.kafka.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.catchup.connector.contract.CopyFollower;
+import dev.catchup.connector.contract.copy.CopyFollower;
 import dev.catchup.connector.kafka.KafkaLogConnector;
 import dev.catchup.connector.kafka.LogDirectory;
 import dev.catchup.connector.kafka.TestCluster;
 import dev.catchup.connector.kafka.TestTopic;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
-import dev.catchup.spi.Copy;
+import dev.catchup.spi.copy.Copy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -77,7 +77,8 @@ class LeaderEpochTest {
 
     Copy copy =
         new KafkaLogConnector()
-            .configure(topic.createOptions(Map.of("path", directory)), List.of());
+            .configure(
+                topic.createOptions(Map.of("path", directory)), LogDirectory.WHOLE_DOCUMENTS);
     try (CopyFollower follower =
         new CopyFollower(copy, Set.of(0), Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1))) {
       await()
@@ -85,8 +86,8 @@ class LeaderEpochTest {
           .pollInSameThread()
           .ignoreExceptions()
           .untilAsserted(follower::readChanges);
-      assertThat(follower.getSink().getRows(0)).hasSize(1);
-      assertThat(follower.getSink().getWatermark(0)).isZero();
+      assertThat(follower.getRecorder().getRows(0)).hasSize(1);
+      assertThat(follower.getRecorder().getWatermark(0)).isZero();
     }
   }
 }

@@ -6,8 +6,9 @@ import com.google.common.collect.Maps;
 import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.kafka.KafkaSourceConnector;
 import dev.catchup.connector.kafka.LogDirectory;
-import dev.catchup.spi.Source;
-import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.Source;
+import dev.catchup.spi.source.SourceReader;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,8 +56,9 @@ class BacklogReadTest extends TopicTestBase {
     }
     Map<String, Object> options =
         Map.of("bootstrap_servers", cluster.getBootstrapServers(), "topic", topic);
-    Source source = new KafkaSourceConnector().configure(new MapOptions(options));
-    try (SourceReader reader = source.openReader("wide", shards, Map.of())) {
+    Source source =
+        new KafkaSourceConnector().configure(new MapOptions(options), Integer.MAX_VALUE);
+    try (SourceReader reader = source.openReader("wide", ShardId.ofNumbers(shards), Map.of())) {
       for (int shard : shards) {
         assertThat(sink.readToHead(reader, shard).entries).hasSize(1500);
       }
@@ -128,7 +130,7 @@ class BacklogReadTest extends TopicTestBase {
             "bulk_read_mib_per_second",
             1);
     return new KafkaSourceConnector()
-        .configure(new MapOptions(options))
-        .openReader(topic, Set.of(0), Map.of());
+        .configure(new MapOptions(options), Integer.MAX_VALUE)
+        .openReader(topic, ShardId.ofNumbers(Set.of(0)), Map.of());
   }
 }

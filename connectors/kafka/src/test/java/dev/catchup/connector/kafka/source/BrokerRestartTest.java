@@ -5,10 +5,11 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.catchup.connector.contract.RecordingSourceSink;
-import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
-import dev.catchup.spi.Source.ResumePoint;
-import dev.catchup.spi.SourceReader;
+import dev.catchup.connector.contract.source.SourceRecorder;
+import dev.catchup.connector.contract.source.SourceRecorder.ShardState;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.ResumePoint;
+import dev.catchup.spi.source.SourceReader;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
@@ -86,8 +87,11 @@ class BrokerRestartTest extends ReplicatedTopicTestBase {
       cluster.startBroker(1);
       assertThat(sink.readToHead(reader, 0).entries).containsExactly("b=" + DOCUMENT);
     }
-    try (SourceReader reader = getSource().openReader("resumed", Set.of(0), Map.of(0, point))) {
-      ShardState shard = new RecordingSourceSink().readToHead(reader, 0);
+    try (SourceReader reader =
+        getSource()
+            .openReader(
+                "resumed", ShardId.ofNumbers(Set.of(0)), ShardId.indexById(Map.of(0, point)))) {
+      ShardState shard = new SourceRecorder().readToHead(reader, 0);
       assertThat(shard.entries).containsExactly("b=" + DOCUMENT);
       assertThat(shard.historyId).isNotEqualTo(point.historyId());
     }

@@ -4,15 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
+import dev.catchup.connector.contract.source.SourceRecorder.ShardState;
 import dev.catchup.connector.kafka.LogDirectory;
 import dev.catchup.spi.Positions;
-import dev.catchup.spi.Source;
-import dev.catchup.spi.Source.ResumePoint;
-import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.ResumePoint;
+import dev.catchup.spi.source.SourceReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Change events that depend on other records. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -35,12 +35,12 @@ class DebeziumTopicTest extends TopicTestBase {
   private static final String PLACEHOLDER = "__debezium_unavailable_value";
 
   private KafkaProducer<String, String> producer;
-  private Source source;
+  private KafkaSource source;
 
   @BeforeEach
   void createTopic() throws Exception {
     useNewTopic(List.of(0), Map.of());
-    source = getTopic().configureSource(Map.of("format", "debezium"));
+    source = (KafkaSource) getTopic().configureSource(Map.of("format", "debezium"));
     producer = cluster.createProducer(Map.of("linger.ms", "0"));
   }
 
@@ -69,18 +69,85 @@ class DebeziumTopicTest extends TopicTestBase {
             "1=" + formatRow("a2", "b1"),
             "1=" + formatRow("a3", "b3"),
             "1=" + formatRow("a3", "b3"));
-    assertThat(source.readDocument(0, source.normalizeKey(" 01"), offset).orElseThrow())
+    assertThat(
+            source
+                .readDocument(
+                    ShardId.of(0),
+                    source.normalizeKey(Set.of(ShardId.of(0)), " 01").get(ShardId.of(0)),
+                    offset)
+                .orElseThrow())
         .asString(UTF_8)
         .isEqualTo(formatRow("a2", "b1"));
-    assertThat(source.splitKeys(List.of("1"))).containsExactly(Map.of("id", "1"));
+    assertThat(source.splitKeys(ShardId.of(0), List.of("1"))).containsExactly(Map.of("id", "1"));
   }
 
   @Test
-  @ExpectedToFail(value = "engines-9", withExceptions = AssertionError.class)
   void completesPlaceholderFromAnotherPartition() throws Exception {
     sendEvent(1, "{\"id\":1}", "{\"op\":\"c\",\"after\":" + formatRow("a1", "b1") + "}");
     sendUpdate(1, "a2", PLACEHOLDER);
     assertThat(readShards(Map.of()).entries).containsExactly("1=" + formatRow("a2", "b1"));
+  }
+
+  @Test
+  void takesNoValueFromAnotherPartitionIfOwnOneWasTrimmed() throws Exception {
+    sendEvent(1, "{\"id\":1}", "{\"op\":\"c\",\"after\":" + formatRow("a1", "outdated") + "}");
+    sendUpdate(1, "a2", "trimmed");
+    getTopic().trimPartition(0, 1);
+    sendUpdate(1, "a3", PLACEHOLDER);
+    assertThat(readShards(Map.of()).entries).containsExactly("1=");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+  void truncatesOnlyRowsOfNamedTable(int truncationPartition, boolean hasReleasedToken)
+      throws Exception {
+    sendTableEvent(0, "old", 1, 10);
+    sendTableEvent(0, "old", 2, 11);
+    sendTableEvent(0, "new", 3, 12);
+    sendTableEvent(0, "new", 2, 13);
+    ShardState shard = readShards(Map.of());
+    Map<Integer, ResumePoint> points = new HashMap<>(listResumePoints());
+    if (hasReleasedToken) {
+      long timeMillis = System.currentTimeMillis();
+      points.put(
+          0,
+          new ResumePoint(
+              shard.historyId, 3, "v4:4:0:%d:-1:-1:13:%1$d:0:[]".formatted(timeMillis)));
+    }
+    sendTableEvent(truncationPartition, "old", null, 20);
+    assertThat(readShards(points)).isSameAs(shard);
+    assertThat(shard.head).isEqualTo(4);
+    assertThat(shard.entries).containsExactly("1={}", "2={}", "3={}", "2={}", "1=null");
+
+    sendTableEvent(truncationPartition, "unrelated", null, 30);
+    sendTableEvent(0, "new", 4, 35);
+    sendTableEvent(truncationPartition, "new", null, 40);
+    assertThat(readShards(listResumePoints())).isSameAs(shard);
+    assertThat(shard.entries).endsWith("1=null", "4={}", "*=null");
+  }
+
+  @Test
+  void appliesTruncationsOfTwoTablesWithOneLsn() throws Exception {
+    for (String table : List.of("a", "b", "c")) {
+      sendTableEvent(0, table, (int) table.charAt(0), 10);
+    }
+    sendTableEvent(1, "a", null, 20);
+    sendTableEvent(1, "b", null, 20);
+    assertThat(readShards(Map.of()).entries)
+        .containsExactly("97={}", "98={}", "99={}", "97=null", "98=null");
+  }
+
+  @Test
+  void statesTrimmedLogIfRowsOfTruncatedTableAreUnknown() throws Exception {
+    sendTableEvent(0, "old", 1, 10);
+    sendTableEvent(0, "new", 2, 11);
+    readShards(Map.of());
+    getTopic().trimPartition(0, 1);
+    sendTableEvent(1, "old", null, 20);
+
+    ShardState shard = readShards(listResumePoints());
+    assertThat(shard.firstPosition).isOne();
+    assertThat(shard.entries).containsExactly("2={}");
   }
 
   @Test
@@ -91,7 +158,7 @@ class DebeziumTopicTest extends TopicTestBase {
     sendUpdate(1, "a", PLACEHOLDER);
     sendUpdate(2, "a", PLACEHOLDER);
     assertThat(readShards(Map.of()).entries).endsWith("1=", "2=" + formatRow("a", "retained"));
-    assertThatThrownBy(() -> source.readDocument(0, "1".getBytes(UTF_8), 2))
+    assertThatThrownBy(() -> source.readDocument(ShardId.of(0), "1".getBytes(UTF_8), 2))
         .hasMessageContaining("REPLICA IDENTITY FULL");
   }
 
@@ -99,7 +166,8 @@ class DebeziumTopicTest extends TopicTestBase {
   void ordersTruncationInOtherPartitionByLsn() throws Exception {
     sendInsert(0, 1, 10);
     sendInsert(0, 2, 30);
-    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
+    try (SourceReader reader =
+        source.openReader("reader", ShardId.ofNumbers(Set.of(0, 1)), Map.of())) {
       assertThat(sink.readToHead(reader, 0).entries).containsExactly("1={}", "2={}");
       sendTruncation(1, 20);
       assertThat(sink.readToHead(reader, 0).entries).containsExactly("1={}", "*=null", "2={}");
@@ -114,7 +182,8 @@ class DebeziumTopicTest extends TopicTestBase {
       throws Exception {
     sendInsert(0, 1, 10);
     sendInsert(0, 2, 11);
-    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
+    try (SourceReader reader =
+        source.openReader("reader", ShardId.ofNumbers(Set.of(0, 1)), Map.of())) {
       sink.readToHead(reader, 0);
       sendInsert(0, 3, 30);
       sendInsert(0, 4, 40);
@@ -134,7 +203,9 @@ class DebeziumTopicTest extends TopicTestBase {
     sendInsert(0, 1, 10);
     ShardState shard = readShards(Map.of());
     sendTruncation(1, 20);
-    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), listResumePoints())) {
+    try (SourceReader reader =
+        source.openReader(
+            "reader", ShardId.ofNumbers(Set.of(0, 1)), ShardId.indexById(listResumePoints()))) {
       assertThat(sink.readToHead(reader, 0).head).isEqualTo(1);
       sendInsert(0, 2, 15);
       sendInsert(0, 3, 25);
@@ -163,9 +234,10 @@ class DebeziumTopicTest extends TopicTestBase {
   @Test
   void failsEveryShardAfterTruncationWithoutLsn() throws Exception {
     sendEvent(0, null, "{\"op\":\"t\"}");
-    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
+    try (SourceReader reader =
+        source.openReader("reader", ShardId.ofNumbers(Set.of(0, 1)), Map.of())) {
       sink.readUntil(reader, () -> sink.getLastFailure() != null);
-      assertThatThrownBy(() -> reader.readEntries(sink, Duration.ofMinutes(1)))
+      assertThatThrownBy(() -> sink.readEntries(reader, Duration.ofMinutes(1)))
           .hasMessageContaining("truncates the table");
     }
     assertThat(sink.getShard(0).head).isEqualTo(Positions.NONE);
@@ -176,9 +248,10 @@ class DebeziumTopicTest extends TopicTestBase {
     sendEvent(0, "damaged-key", "{}");
     Path segment = cluster.getFirstSegment(0, topic, 0);
     LogDirectory.flipBit(segment, "damaged-key");
-    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
+    try (SourceReader reader =
+        source.openReader("reader", ShardId.ofNumbers(Set.of(0, 1)), Map.of())) {
       sink.readUntil(reader, () -> sink.getShard(0).unavailableDetail != null);
-      reader.readEntries(sink, Duration.ofSeconds(1));
+      sink.readEntries(reader, Duration.ofSeconds(1));
       assertThat(sink.getShard(1).head).isEqualTo(Positions.NONE);
 
       LogDirectory.flipBit(segment, "damagdd-key");
@@ -218,7 +291,9 @@ class DebeziumTopicTest extends TopicTestBase {
 
   /** Returns the first shard. */
   private ShardState readShards(Map<Integer, ResumePoint> resumePoints) throws IOException {
-    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), resumePoints)) {
+    try (SourceReader reader =
+        source.openReader(
+            "reader", ShardId.ofNumbers(Set.of(0, 1)), ShardId.indexById(resumePoints))) {
       return sink.readToHead(reader, 0);
     }
   }
@@ -239,6 +314,16 @@ class DebeziumTopicTest extends TopicTestBase {
         partition,
         "{\"id\":" + id + "}",
         "{\"op\":\"c\",\"after\":{},\"source\":{\"lsn\":" + lsn + "}}");
+  }
+
+  /** Sends an insert, or a truncation if {@code id} is null. */
+  private void sendTableEvent(int partition, String table, Integer id, long lsn) throws Exception {
+    sendEvent(
+        partition,
+        id == null ? null : "{\"id\":" + id + "}",
+        "{'op':'%s','after':{},'source':{'lsn':%d,'schema':'public','table':'%s'}}"
+            .formatted(id == null ? "t" : "c", lsn, table)
+            .replace('\'', '"'));
   }
 
   private void sendTruncation(int partition, long lsn) throws Exception {

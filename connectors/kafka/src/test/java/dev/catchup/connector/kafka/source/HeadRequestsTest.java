@@ -3,16 +3,19 @@ package dev.catchup.connector.kafka.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.contract.MapOptions;
-import dev.catchup.connector.contract.RecordingSourceSink;
+import dev.catchup.connector.contract.source.SourceRecorder;
 import dev.catchup.connector.kafka.client.BatchClient;
 import dev.catchup.connector.kafka.client.CleanupPolicy;
 import dev.catchup.connector.kafka.client.Completions;
 import dev.catchup.connector.kafka.client.KafkaSettings;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.SourceBatch;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
@@ -23,7 +26,8 @@ class HeadRequestsTest {
   private static final CleanupPolicy POLICY =
       new CleanupPolicy(false, true, Duration.ZERO, Duration.ZERO);
 
-  private final RecordingSourceSink sink = new RecordingSourceSink();
+  private final SourceRecorder sink = new SourceRecorder();
+  private final SourceBatch output = new SourceBatch(ShardId.ofNumbers(Set.of(0, 1)), sink);
   private final Completions completions = new Completions();
 
   @Test
@@ -53,12 +57,12 @@ class HeadRequestsTest {
           HeadRequests requests =
               new HeadRequests(
                   new HeadClient(settings, "test"), batchClient, _ -> null, completions)) {
-        requests.sendRequests(List.of(PartitionLogTest.createLog(0)), topic, sink);
+        requests.sendRequests(List.of(PartitionLogTest.createLog(0)), topic, output);
         completions.runCallbacks(Duration.ofMinutes(1));
-        requests.sendRequests(List.of(PartitionLogTest.createLog(1)), topic, sink);
-        requests.applyResponses(POLICY, sink);
+        requests.sendRequests(List.of(PartitionLogTest.createLog(1)), topic, output);
+        requests.applyResponses(POLICY, output);
         completions.runCallbacks(Duration.ZERO);
-        requests.applyResponses(POLICY, sink);
+        requests.applyResponses(POLICY, output);
       }
     }
     assertThat(sink.getShard(0).unavailableDetail)

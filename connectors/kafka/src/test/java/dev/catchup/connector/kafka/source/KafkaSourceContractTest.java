@@ -3,10 +3,10 @@ package dev.catchup.connector.kafka.source;
 import static dev.catchup.connector.kafka.TestTopic.COMPACTED;
 
 import dev.catchup.connector.contract.ServerProbe;
-import dev.catchup.connector.contract.SourceConnectorContract;
+import dev.catchup.connector.contract.source.SourceConnectorContract;
 import dev.catchup.connector.kafka.TestCluster;
 import dev.catchup.connector.kafka.TestTopic;
-import dev.catchup.spi.Source;
+import dev.catchup.spi.source.Source;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -6,16 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.contract.MapOptions;
-import dev.catchup.connector.contract.RecordingSourceSink;
-import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
+import dev.catchup.connector.contract.source.SourceRecorder;
+import dev.catchup.connector.contract.source.SourceRecorder.ShardState;
 import dev.catchup.connector.kafka.KafkaSourceConnector;
 import dev.catchup.connector.kafka.LogDirectory;
 import dev.catchup.connector.kafka.log.SegmentFiles;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Positions;
-import dev.catchup.spi.Source;
-import dev.catchup.spi.Source.ResumePoint;
-import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.ResumePoint;
+import dev.catchup.spi.source.Source;
+import dev.catchup.spi.source.SourceReader;
+import dev.catchup.spi.source.Suspendable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,17 +59,18 @@ class KafkaSourceTest extends TopicTestBase {
     commitEntry(0, "a", DOCUMENT);
     try (SourceReader reader = openReader(Map.of())) {
       sink.readToHead(reader, 0);
-      sink.readUntil(reader, () -> !reader.suspendShards(Set.of(0)).isEmpty());
+      sink.readUntil(
+          reader, () -> !((Suspendable) reader).suspendShards(Set.of(ShardId.of(0))).isEmpty());
       commitEntry(0, "b", DOCUMENT);
       sink.readToHead(reader, 1);
       assertThat(sink.getShard(0).entries).containsExactly("a=" + DOCUMENT);
       ResumePoint point;
       try (SourceReader peer = openReader(Map.of())) {
-        point = new RecordingSourceSink().readToHead(peer, 0).getResumePoint();
+        point = new SourceRecorder().readToHead(peer, 0).getResumePoint();
       }
       commitEntry(0, "c", DOCUMENT);
 
-      reader.resumeShards(Map.of(0, point));
+      ((Suspendable) reader).resumeShards(Map.of(ShardId.of(0), point));
 
       assertThat(sink.readToHead(reader, 0).entries)
           .containsExactly("a=" + DOCUMENT, "c=" + DOCUMENT);
@@ -86,10 +89,11 @@ class KafkaSourceTest extends TopicTestBase {
             1,
             "properties",
             Map.of("fetch.max.bytes", 1 << 20));
-    Source source = new KafkaSourceConnector().configure(new MapOptions(options));
+    Source source =
+        new KafkaSourceConnector().configure(new MapOptions(options), Integer.MAX_VALUE);
     commitMebibytes(5);
     long startNanos = System.nanoTime();
-    try (SourceReader reader = source.openReader("a", Set.of(0), Map.of())) {
+    try (SourceReader reader = source.openReader("a", ShardId.ofNumbers(Set.of(0)), Map.of())) {
       assertThat(sink.readToHead(reader, 0).entries).hasSize(50);
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .isGreaterThan(Duration.ofMillis(2_500));
@@ -184,7 +188,8 @@ class KafkaSourceTest extends TopicTestBase {
   @Test
   void marksShardWithoutPartitionUnavailable() throws Exception {
     commitEntry(0, "a", DOCUMENT);
-    try (SourceReader reader = getSource().openReader("reader", Set.of(0, 2), Map.of())) {
+    try (SourceReader reader =
+        getSource().openReader("reader", ShardId.ofNumbers(Set.of(0, 2)), Map.of())) {
       assertThat(sink.readToHead(reader, 0).entries).hasSize(1);
       assertThat(sink.getShard(2).unavailableDetail).contains("only 2 partitions");
     }
@@ -274,8 +279,10 @@ class KafkaSourceTest extends TopicTestBase {
             topic,
             "properties",
             properties);
-    Source source = new KafkaSourceConnector().configure(new MapOptions(options));
-    try (SourceReader reader = source.openReader("reader", Set.of(0), Map.of())) {
+    Source source =
+        new KafkaSourceConnector().configure(new MapOptions(options), Integer.MAX_VALUE);
+    try (SourceReader reader =
+        source.openReader("reader", ShardId.ofNumbers(Set.of(0)), Map.of())) {
       sink.readUntil(reader, () -> sink.getLastFailure() != null);
     }
     assertThat(sink.getLastFailure())

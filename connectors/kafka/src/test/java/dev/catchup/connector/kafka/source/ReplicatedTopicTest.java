@@ -3,11 +3,13 @@ package dev.catchup.connector.kafka.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
+import dev.catchup.connector.contract.source.SourceRecorder.ShardState;
 import dev.catchup.connector.kafka.LogDirectory;
 import dev.catchup.connector.kafka.log.SegmentFiles;
 import dev.catchup.spi.Positions;
-import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.CompactionProbe;
+import dev.catchup.spi.source.SourceReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +29,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Topics whose replicas differ. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -57,12 +58,19 @@ class ReplicatedTopicTest extends ReplicatedTopicTestBase {
   }
 
   @Test
-  @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
   void findsHiddenBatchWithoutFollowerOrNewTimestamp() throws Exception {
     useNewTopic(List.of(0), UNCLEANED);
-    commitDistinctKeys();
+    List<String> expectedEntries = commitDistinctKeys();
     flipBaseOffset(0, 4, 2);
-    assertShardIsUnavailable();
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readUntil(
+          reader, () -> sink.getShard(0).unavailableDetail != null || sink.getShard(0).head >= 0);
+      assertThat(sink.getShard(0).unavailableDetail).contains("a base offset is corrupt");
+      assertThat(sink.getShard(0).head).isEqualTo(Positions.NONE);
+
+      flipBaseOffset(0, 4, 2);
+      assertThat(sink.readToHead(reader, 0).entries).isEqualTo(expectedEntries);
+    }
   }
 
   @Test
@@ -88,8 +96,8 @@ class ReplicatedTopicTest extends ReplicatedTopicTestBase {
           .pollInSameThread()
           .until(
               () -> {
-                reader.readEntries(
-                    sink, Duration.ofMillis(sink.getCompactionAge() == null ? 1 : 0));
+                sink.readEntries(
+                    reader, Duration.ofMillis(sink.getCompactionAge() == null ? 1 : 0));
                 return !sink.getShard(0).entries.isEmpty();
               });
       var reassignment = Optional.of(new NewPartitionReassignment(List.of(0)));
@@ -153,8 +161,11 @@ class ReplicatedTopicTest extends ReplicatedTopicTestBase {
     }
     flipBaseOffset(0, 2, 63);
     try (SourceReader reader = openReader(Map.of())) {
-      sink.readUntil(reader, () -> sink.getShard(0).head == 4);
+      sink.readUntil(
+          reader, () -> sink.getShard(0).head == 4 || sink.getShard(0).unavailableDetail != null);
     }
+    // Without a follower, only the size of the log shows that some batch is hidden.
+    assertThat(sink.getShard(0).head).isEqualTo(replicaCount == 1 ? Positions.NONE : 4);
     assertThat(sink.getShard(0).entries).containsExactly("committed=" + DOCUMENT);
   }
 
@@ -219,7 +230,9 @@ class ReplicatedTopicTest extends ReplicatedTopicTestBase {
     waitForRemoval(0, "deleted");
     try (SourceReader reader = openReader(Map.of())) {
       long head = sink.readToHead(reader, 0).head;
-      assertThat(reader.findRemovedPositions(0, new long[] {0, 1, 2, 3, head}))
+      assertThat(
+              ((CompactionProbe) reader)
+                  .findRemovedPositions(ShardId.of(0), new long[] {0, 1, 2, 3, head}))
           .containsExactly(1, 3);
     }
   }
@@ -232,7 +245,10 @@ class ReplicatedTopicTest extends ReplicatedTopicTestBase {
     }
     try (SourceReader reader = openReader(Map.of())) {
       assertThat(sink.readToHead(reader, 0).compactedPosition).isEqualTo(Positions.NONE);
-      assertThat(reader.findRemovedPositions(0, LongStream.range(0, 6).toArray())).isEmpty();
+      assertThat(
+              ((CompactionProbe) reader)
+                  .findRemovedPositions(ShardId.of(0), LongStream.range(0, 6).toArray()))
+          .isEmpty();
     }
   }
 

@@ -4,7 +4,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.kafka.LogDirectory;
 import dev.catchup.connector.kafka.log.SegmentFiles;
-import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.SourceReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -119,6 +120,7 @@ abstract class ReplicatedTopicTestBase extends TopicTestBase {
   }
 
   SourceReader openReaderWithProperties(Map<String, String> properties) throws IOException {
-    return configureSource(properties).openReader("reader", Set.of(0, 1), Map.of());
+    return configureSource(properties)
+        .openReader("reader", ShardId.ofNumbers(Set.of(0, 1)), Map.of());
   }
 }

@@ -1,12 +1,13 @@
 package dev.catchup.connector.kafka.source;
 
-import dev.catchup.connector.contract.RecordingSourceSink;
-import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
+import dev.catchup.connector.contract.source.SourceRecorder;
+import dev.catchup.connector.contract.source.SourceRecorder.ShardState;
 import dev.catchup.connector.kafka.TestCluster;
 import dev.catchup.connector.kafka.TestTopic;
-import dev.catchup.spi.Source;
-import dev.catchup.spi.Source.ResumePoint;
-import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.ResumePoint;
+import dev.catchup.spi.source.Source;
+import dev.catchup.spi.source.SourceReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class TopicTestBase {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  final RecordingSourceSink sink = new RecordingSourceSink();
+  final SourceRecorder sink = new SourceRecorder();
   TestCluster cluster;
   Admin admin;
   String topic;
@@ -51,7 +52,8 @@ abstract class TopicTestBase {
   }
 
   SourceReader openReader(Map<Integer, ResumePoint> resumePoints) throws IOException {
-    return getSource().openReader("reader", Set.of(0, 1), resumePoints);
+    return getSource()
+        .openReader("reader", ShardId.ofNumbers(Set.of(0, 1)), ShardId.indexById(resumePoints));
   }
 
   /** Reads shard 0 to its head with a new reader. */

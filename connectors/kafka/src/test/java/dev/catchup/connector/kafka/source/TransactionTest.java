@@ -3,12 +3,17 @@ package dev.catchup.connector.kafka.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Maps;
 import dev.catchup.connector.contract.MapOptions;
-import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
+import dev.catchup.connector.contract.source.SourceRecorder.ShardState;
 import dev.catchup.connector.kafka.KafkaWatermarkConnector;
+import dev.catchup.spi.OptionNotes;
 import dev.catchup.spi.Positions;
-import dev.catchup.spi.SourceReader;
-import dev.catchup.spi.WatermarkSource;
+import dev.catchup.spi.ShardId;
+import dev.catchup.spi.copy.Watermark;
+import dev.catchup.spi.copy.WatermarkSource;
+import dev.catchup.spi.source.SourceReader;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,7 +41,8 @@ class TransactionTest extends TopicTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void reportsCommittedRecordsBehindOpenTransaction(boolean isTransactional) throws Exception {
-    try (SourceReader reader = getSource().openReader("reader", Set.of(0), Map.of());
+    try (SourceReader reader =
+            getSource().openReader("reader", ShardId.ofNumbers(Set.of(0)), Map.of());
         var stalled = beginTransaction("stalled");
         var other = beginTransaction("other")) {
       sendRecord(stalled, "undecided");
@@ -72,26 +78,32 @@ class TransactionTest extends TopicTestBase {
     Map<String, Object> options =
         Map.of("bootstrap_servers", cluster.getBootstrapServers(), "topic", topic, "group", topic);
     WatermarkSource source = new KafkaWatermarkConnector().configure(new MapOptions(options));
-    assertThat(source.listNotes())
+    assertThat(((OptionNotes) source).listNotes())
         .singleElement()
         .asString()
         .contains("offset.flush.interval.ms", "105 s");
-    try (WatermarkSource.Reader both = source.openReader(Set.of(0, 1));
-        WatermarkSource.Reader second = source.openReader(Set.of(1))) {
+    try (WatermarkSource.Reader both = source.openReader(ShardId.ofNumbers(Set.of(0, 1)));
+        WatermarkSource.Reader second = source.openReader(ShardId.ofNumbers(Set.of(1)))) {
       // The group may be misspelt, so only the empty partition has a watermark.
       await()
           .ignoreExceptions()
-          .until(both::readWatermarks, Map.of(1, Positions.BEFORE_FIRST)::equals);
+          .until(() -> readPositions(both), Map.of(1, Positions.BEFORE_FIRST)::equals);
       commitEntry(1, "b", DOCUMENT);
-      assertThat(both.readWatermarks()).isEmpty();
+      assertThat(readPositions(both)).isEmpty();
       admin
           .alterConsumerGroupOffsets(
               topic, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(1)))
           .all()
           .get();
-      assertThat(both.readWatermarks()).isEqualTo(Map.of(0, 0L, 1, Positions.BEFORE_FIRST));
-      assertThat(second.readWatermarks()).isEqualTo(Map.of(1, Positions.BEFORE_FIRST));
+      assertThat(readPositions(both)).isEqualTo(Map.of(0, 0L, 1, Positions.BEFORE_FIRST));
+      assertThat(readPositions(second)).isEqualTo(Map.of(1, Positions.BEFORE_FIRST));
     }
+  }
+
+  private static Map<Integer, Long> readPositions(WatermarkSource.Reader reader)
+      throws IOException {
+    return ShardId.indexByNumber(
+        Maps.transformValues(reader.readWatermarks().values(), Watermark::position));
   }
 
   private KafkaProducer<String, String> beginTransaction(String name) {

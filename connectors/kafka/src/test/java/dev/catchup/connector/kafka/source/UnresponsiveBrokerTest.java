@@ -5,17 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
-import dev.catchup.connector.contract.RecordingSourceSink.ShardState;
-import dev.catchup.connector.contract.ServerProbe;
-import dev.catchup.connector.contract.StoreProxy;
-import dev.catchup.spi.Source;
-import dev.catchup.spi.SourceReader;
-import java.io.IOException;
+import dev.catchup.connector.contract.source.SourceRecorder.ShardState;
+import dev.catchup.spi.source.SourceReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -80,31 +75,6 @@ class UnresponsiveBrokerTest extends ReplicatedTopicTestBase {
 
         assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
         assertThat(shard.entries).containsExactly("a=" + DOCUMENT, "b=" + DOCUMENT);
-      }
-    }
-  }
-
-  @Test
-  void recoversFromConnectionsThatAreNeverAnswered() throws Exception {
-    useNewTopic(List.of(0), Map.of());
-    StoreProxy proxy = cluster.getProxy();
-    Source source =
-        getTopic().configureSource(Map.of("bootstrap_servers", "127.0.0.1:" + proxy.getPort()));
-    try (SourceReader reader = source.openReader("reader", Set.of(0, 1), Map.of())) {
-      sink.readToHead(reader, 0);
-      try (ServerProbe.Fault stall = proxy.stallRequests()) {
-        sink.readUntil(
-            reader,
-            () -> sink.getShard(0).unavailableDetail != null && sink.getLastFailure() != null);
-        long connectionCount = stall.countAffectedRequests();
-        while (stall.countAffectedRequests() < connectionCount + 2) {
-          IOException failure = sink.getLastFailure();
-          sink.readUntil(reader, () -> !failure.equals(sink.getLastFailure()));
-        }
-        // The end of another fault lets new connections pass, and leaves the stalled ones open.
-        proxy.rejectRequests(new byte[0]).close();
-        commitEntry(0, "a", DOCUMENT);
-        assertThat(sink.readToHead(reader, 0).entries).containsExactly("a=" + DOCUMENT);
       }
     }
   }

@@ -10,16 +10,16 @@ import org.apache.kafka.clients.admin.ListOffsetsResult;
  * @param startOffset the log start offset; 0 unless it was requested
  * @param requestedNanos {@link System#nanoTime} from before the request
  */
-public record Head(
+public record LeaderHead(
     long endOffset, long highWatermark, long startOffset, int leaderEpoch, long requestedNanos) {
   public static final int NO_EPOCH = -1;
 
-  public static Head createHead(
+  public static LeaderHead createHead(
       ListOffsetsResult.ListOffsetsResultInfo end,
       long highWatermark,
       long startOffset,
       long requestedNanos) {
-    return new Head(
+    return new LeaderHead(
         end.offset(),
         highWatermark,
         startOffset,
