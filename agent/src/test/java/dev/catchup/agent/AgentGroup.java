@@ -79,7 +79,7 @@ public class AgentGroup implements AutoCloseable {
   long hashSeed = 1;
   Projection projection;
 
-  /** The backups and orphans that each call offers. */
+  /** The backups and findings that each call offers. */
   CollectRequest offers = CollectRequest.getDefaultInstance();
 
   String sourceSignature = "memory";
@@ -311,7 +311,8 @@ public class AgentGroup implements AutoCloseable {
             sourceContentSignature,
             false,
             SourceConfig.Scope.COMPLETE,
-            List.of()),
+            List.of(),
+            Map.of()),
         viewConfigs,
         Stream.concat(
                 sourceAgents.stream().map(name -> createAgent(name, List.of())),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -15,6 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class FindingCommandsTest extends ClusterTestBase {
@@ -189,19 +192,35 @@ class FindingCommandsTest extends ClusterTestBase {
     assertThat(cluster.waitForOutput("MISSING:", "status").exitCode()).isEqualTo(2);
   }
 
-  @Test
-  void issuesNoFindingIdTwiceIfOnlyTheAgentsKeepTheirDisks() throws IOException {
-    cluster.skipWrite(0, "skipped");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsFindingIdsAndNotesIfOnlyTheAgentsKeepTheirDisks(boolean isReplacedByAnotherLoss)
+      throws IOException {
+    long position = cluster.skipWrite(0, "skipped");
     cluster.startNodes();
     cluster.waitForOutput("f-1", "findings", "list");
+    cluster.waitForCommand(
+        result -> result.exitCode() == 0, "findings", "ack", "f-1", "--note=reindex on Monday");
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .ignoreExceptions()
+        .until(() -> hasSavedText("replica", "reindex on Monday"));
     cluster.stopNodes("monitor-0");
     cluster.stopNodes("replica", "listing", "source-0", "source-1");
     Files.move(directory.resolve("monitor-0"), directory.resolve("lost"));
+    if (isReplacedByAnotherLoss) {
+      cluster.replica.putRecord(0, "skipped", DOCUMENT, position);
+      cluster.skipWrite(0, "other");
+    }
 
     cluster.startNodes();
 
-    assertThat(cluster.waitForOutput("MISSING:", "status").output()).doesNotContain("f-1");
-    assertThat(cluster.runCommand("findings", "list").output()).contains("f-2");
+    assertThat(cluster.waitForOutput("MISSING:", "status").output())
+        .contains(isReplacedByAnotherLoss ? "f-2" : "f-1")
+        .doesNotContain(isReplacedByAnotherLoss ? "f-1" : "f-2");
+    String id = isReplacedByAnotherLoss ? "f-2" : "f-1";
+    assertThat(cluster.runCommand("findings", "show", id).output().contains("reindex on Monday"))
+        .isEqualTo(!isReplacedByAnotherLoss);
   }
 
   @Test
@@ -322,5 +341,16 @@ class FindingCommandsTest extends ClusterTestBase {
     cluster.waitForOutput("key-9", "findings", "list");
 
     assertThat(cluster.runCommand("findings", "recheck", "f-1").exitCode()).isEqualTo(3);
+  }
+
+  private boolean hasSavedText(String node, String text) throws IOException {
+    try (Stream<Path> files = Files.walk(directory.resolve(node))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 }

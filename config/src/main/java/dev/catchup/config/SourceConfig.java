@@ -4,6 +4,7 @@ import dev.catchup.config.store.ServerGroup;
 import dev.catchup.spi.source.SchemalessSource;
 import dev.catchup.spi.source.Source;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param contentSignature like {@code signature}, without the shard count and the options that only
  *     give access
  * @param servers empty unless the file lists them; each then has its own signatures
+ * @param tableNames by shard number; empty unless the shards are tables
  */
 public record SourceConfig(
     String connector,
@@ -27,7 +29,8 @@ public record SourceConfig(
     String contentSignature,
     boolean hasCrossShardEntries,
     Scope scope,
-    List<SourceServer> servers) {
+    List<SourceServer> servers,
+    Map<Integer, String> tableNames) {
   /** Which records the audit covers if the log was trimmed before an agent read it. */
   public enum Scope {
     /** All of them, so the status is then UNKNOWN. */
@@ -38,6 +41,7 @@ public record SourceConfig(
 
   public SourceConfig {
     servers = List.copyOf(servers);
+    tableNames = Map.copyOf(tableNames);
   }
 
   /** See {@link SchemalessSource#withColumns}. */
@@ -57,7 +61,8 @@ public record SourceConfig(
             contentSignature,
             hasCrossShardEntries,
             scope,
-            servers);
+            servers,
+            tableNames);
   }
 
   /** Describes a source whose shards are independent. */
@@ -72,7 +77,8 @@ public record SourceConfig(
         signature,
         false,
         Scope.COMPLETE,
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   /** Returns the parts of the source that need a reader each. */

@@ -83,7 +83,8 @@ public final class Monitor implements AutoCloseable {
     }
     proposer = Proposer.start(state, log);
     collector =
-        new Collector(transport, state, replicaContext.reachedAgents, proposer::signalChange);
+        new Collector(
+            transport, state, replicaContext.reachedAgents, proposer::signalChange, log::isLeader);
     collector.applyConfig(initialConfig);
     checkpointer.start(lagRecorder::listLagOnsets);
     throttlePublisher = ThrottlePublisher.start(operator);
@@ -167,6 +168,10 @@ public final class Monitor implements AutoCloseable {
                     agent == null ? Assignment.NO_OWNER : agent.name());
               });
     }
-    return new Settings(config.audit().maxVerdictAge(), maxLagByView, owners);
+    return new Settings(
+        config.audit().maxVerdictAge(),
+        maxLagByView,
+        owners,
+        new TreeMap<>(config.source().tableNames()));
   }
 }

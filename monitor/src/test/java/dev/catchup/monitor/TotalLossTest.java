@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster whose monitors have all lost their disks. */
 class TotalLossTest extends ClusterFixture {
@@ -77,14 +76,16 @@ class TotalLossTest extends ClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "K17", withExceptions = AssertionError.class)
   void keepsANoteWithoutABackup() throws Exception {
     startClusterWithNote(1);
+    cluster.getAgent().keepsMetadata = true;
+    waitUntilAsserted(() -> assertThat(cluster.getAgent().hasNote(1)).isTrue());
     cluster.stopMonitors(0);
     wipeDisk(0);
     cluster.startMonitors(0);
 
     String id = waitForAnswer(0, 1).get("findings").get(0).get("id").asString();
+    assertThat(id).isEqualTo("f-1");
     assertThat(cluster.listNotes(0, id)).containsExactly(NOTE);
   }
 

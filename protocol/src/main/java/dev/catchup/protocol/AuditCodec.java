@@ -1,6 +1,7 @@
 package dev.catchup.protocol;
 
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.report.SourceTable;
 import dev.catchup.core.round.CopyMessage;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.SessionStart;
@@ -183,6 +184,9 @@ public final class AuditCodec {
     if (evaluation.problem() != null) {
       proto.setProblem(ReportCodec.encodeProblem(evaluation.problem()));
     }
+    if (!evaluation.table().equals(SourceTable.UNKNOWN)) {
+      proto.setTable(FindingCodec.encodeTable(evaluation.table()));
+    }
     if (!evaluation.adoptions().isEmpty()) {
       proto.setAdoptions(DigestCodec.encodeRecords(evaluation.adoptions()));
     }
@@ -197,7 +201,8 @@ public final class AuditCodec {
         DigestCodec.decodeRecords(proto.getAdoptions()),
         proto.getHistoryFloor(),
         decodeAnchor(proto.getAnchor()),
-        proto.getIsLogTruncated());
+        proto.getIsLogTruncated(),
+        FindingCodec.decodeTable(proto.getTable()));
   }
 
   private static RecordsProto encodeAnchor(@Nullable StoredRecord anchor) {

@@ -11,14 +11,9 @@ import java.util.List;
  * agent is part of it, because equal options on another host may name another store.
  *
  * @param keySpaceId see {@link TableKeeper.Binding}; it outlasts a new projection
- * @param legacyFingerprint the projection's fingerprint in the releases through 73584b5f
  */
 record GapBinding(
-    StoreAuditor.Identity identity,
-    String agentName,
-    String contentSignature,
-    long keySpaceId,
-    long legacyFingerprint) {
+    StoreAuditor.Identity identity, String agentName, String contentSignature, long keySpaceId) {
   String formatBinding() {
     return List.of(identity.view(), identity.projectionFingerprint(), agentName, contentSignature)
         .toString();
@@ -27,15 +22,8 @@ record GapBinding(
   TableKeeper.Binding createTableBinding() {
     String content =
         List.of(identity.view(), identity.projectionFingerprint(), contentSignature).toString();
-    StoreAuditor.Identity legacyIdentity =
-        new StoreAuditor.Identity(
-            identity.view(), legacyFingerprint, identity.signature(), identity.healthUrl());
     return new TableKeeper.Binding(
-        hashText(formatBinding()),
-        hashText(identity.toString()),
-        hashText(content),
-        keySpaceId,
-        hashText(legacyIdentity.toString()));
+        hashText(formatBinding()), hashText(content), keySpaceId, identity.projectionFingerprint());
   }
 
   private static long hashText(String text) {

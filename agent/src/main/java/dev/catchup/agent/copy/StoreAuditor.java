@@ -13,12 +13,12 @@ import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.config.ViewConfig;
 import dev.catchup.config.WatermarkMode;
+import dev.catchup.core.finding.FindingOffer;
 import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.gap.GapPolicy;
 import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.gap.TableKeeper;
 import dev.catchup.core.report.KeyNames;
-import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.projection.Hashers;
@@ -73,7 +73,7 @@ final class StoreAuditor implements AutoCloseable {
   private final SourceAgentClient client;
   private final ScrubSchedule scrubSchedule;
   private final StoreCheckpoints checkpoints;
-  private final RowHasher orphanHasher;
+  private final RowHasher keyHasher;
   private final StoreReader reader;
   private final StoreControl control;
   private final ReorderingGuard reorderingGuard = new ReorderingGuard();
@@ -102,11 +102,9 @@ final class StoreAuditor implements AutoCloseable {
     this.predecessor = predecessor;
     identity = Identity.create(cluster, copy);
     ViewConfig view = getView(cluster, copy.view());
-    orphanHasher = Hashers.createRowHasher(view.projection(), cluster.hashSeed());
-    long keySpaceId = orphanHasher.hashKey(new byte[1], 0, 1).high();
-    long legacyId = view.projection().computeLegacyFingerprint(cluster.hashSeed());
-    gapBinding =
-        new GapBinding(identity, agent.name(), copy.contentSignature(), keySpaceId, legacyId);
+    keyHasher = Hashers.createRowHasher(view.projection(), cluster.hashSeed());
+    long keySpaceId = keyHasher.hashKey(new byte[1], 0, 1).high();
+    gapBinding = new GapBinding(identity, agent.name(), copy.contentSignature(), keySpaceId);
     AtomicBoolean hasViewMatched = new AtomicBoolean();
     for (int number : copy.shards()) {
       ShardOutcome outcome = predecessor == null ? null : predecessor.findOutcome(number);
@@ -213,12 +211,10 @@ final class StoreAuditor implements AutoCloseable {
     return audited == null ? null : audited.getOutcome();
   }
 
-  synchronized void offerOrphan(int shard, Orphan orphan) {
+  synchronized void acceptOffer(int shard, FindingOffer offer) {
     ShardOutcome outcome = findOutcome(shard);
     if (outcome != null) {
-      orphan
-          .resolveKey(bytes -> orphanHasher.hashKey(bytes, 0, bytes.length))
-          .ifPresent(outcome::offerOrphan);
+      outcome.acceptOffer(offer, bytes -> keyHasher.hashKey(bytes, 0, bytes.length));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.catchup.agent.support.AccessPolicy;
 import dev.catchup.agent.support.UnaryCalls;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
+import dev.catchup.core.report.SourceTable;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.SourceMessage;
@@ -159,7 +160,13 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
     }
     long snapshotNanos =
         arrivalNanos - TimeUnit.MILLISECONDS.toNanos(request.getSnapshotAgeMillis());
-    return runRound(view, shard, key, request, message, snapshotNanos, arrivalNanos);
+    SourceMessage reply = runRound(view, shard, key, request, message, snapshotNanos, arrivalNanos);
+    return reply instanceof SourceMessage.Evaluation evaluation
+        ? evaluation.withTable(
+            new SourceTable(
+                view.tableNames().getOrDefault(message.getShard(), ""),
+                shard.getSchema().getKeyColumnsId()))
+        : reply;
   }
 
   private static boolean mayHaveRowBefore(

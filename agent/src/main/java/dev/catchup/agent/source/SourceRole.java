@@ -35,7 +35,8 @@ public final class SourceRole {
       SourcePaths sourcePaths,
       CopyAssumptions assumptions,
       AlternativeCheck alternatives,
-      ServerGroup source) {}
+      ServerGroup source,
+      Map<Integer, String> tableNames) {}
 
   private final Transport transport;
   private final ThrottleEndpoint throttles;
@@ -109,7 +110,8 @@ public final class SourceRole {
                   view.projection(),
                   policy.projection(),
                   cluster.hashSeed()),
-              cluster.source().getServerGroup()));
+              cluster.source().getServerGroup(),
+              cluster.source().tableNames()));
     }
     viewsByName = views;
   }

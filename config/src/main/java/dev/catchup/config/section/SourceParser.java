@@ -10,6 +10,7 @@ import dev.catchup.config.yaml.ShardSetParser;
 import dev.catchup.config.yaml.YamlMapping;
 import dev.catchup.config.yaml.YamlNode;
 import dev.catchup.spi.source.Source;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,22 @@ public final class SourceParser {
         source
             .findScalar("scope", text -> Scalars.parseConstant(text, SourceConfig.Scope.values()))
             .orElse(SourceConfig.Scope.COMPLETE),
-        servers);
+        servers,
+        listTableNames());
+  }
+
+  /** Qualifies each name by its server, since the servers may all have the same tables. */
+  private Map<Integer, String> listTableNames() {
+    if (serversByName.isEmpty()) {
+      return storeParser.listTableNames(source, source, ShardSet.ofCount(shardCount));
+    }
+    Map<Integer, String> names = new HashMap<>();
+    for (ServerEntry server : serversByName.values()) {
+      storeParser
+          .listTableNames(source, server.mapping(), server.shards())
+          .forEach((shard, name) -> names.put(shard, server.name() + "/" + name));
+    }
+    return names;
   }
 
   public boolean distinguishesJsonNull() {

@@ -22,6 +22,7 @@ import dev.catchup.spi.copy.WatermarkSource;
 import dev.catchup.spi.legacy.LegacyCopies;
 import dev.catchup.spi.legacy.LegacySources;
 import dev.catchup.spi.source.MultiServerConnector;
+import dev.catchup.spi.source.NamedTables;
 import dev.catchup.spi.source.Source;
 import dev.catchup.spi.source.SourceConnector;
 import dev.catchup.spi.source.SourceTraits;
@@ -94,13 +95,9 @@ public final class StoreParser {
   /** The options of {@code server} add to those of {@code source}, or replace them. */
   public ConfiguredStore<Source> parseServer(
       YamlMapping source, YamlMapping server, Set<Integer> shards, boolean requiresSecrets) {
-    YamlMapping serverOptions = server.getMappingOrEmpty("options");
-    Map<String, YamlNode> entries =
-        new LinkedHashMap<>(source.getMappingOrEmpty("options").entries());
-    entries.putAll(serverOptions.entries());
     return parseStore(
         source,
-        new YamlMapping(serverOptions.node(), entries),
+        mergeOptions(source, server),
         sourceConnectors,
         SourceConnector::listAccessOptionNames,
         (connector, options) -> {
@@ -114,6 +111,26 @@ public final class StoreParser {
         },
         requiresSecrets,
         UnavailableStore::new);
+  }
+
+  /** See {@link NamedTables}; {@code server} is {@code source} itself if that lists no servers. */
+  public Map<Integer, String> listTableNames(
+      YamlMapping source, YamlMapping server, Set<Integer> shards) {
+    return getConnector(source, sourceConnectors) instanceof NamedTables tables
+        ? findIfAvailable(
+                () ->
+                    new YamlOptions(mergeOptions(source, server))
+                        .readOptions(options -> tables.listTableNames(options, shards)))
+            .orElse(Map.of())
+        : Map.of();
+  }
+
+  private static YamlMapping mergeOptions(YamlMapping source, YamlMapping server) {
+    YamlMapping serverOptions = server.getMappingOrEmpty("options");
+    Map<String, YamlNode> entries =
+        new LinkedHashMap<>(source.getMappingOrEmpty("options").entries());
+    entries.putAll(serverOptions.entries());
+    return new YamlMapping(serverOptions.node(), entries);
   }
 
   /** Every agent's audit depends on the traits of the source, and no monitor's work does. */

@@ -269,7 +269,7 @@ record GapRule(
         && cannotBeInFlight(state, facts);
   }
 
-  private boolean cannotBeInFlight(KeyState state, KeyFacts facts) {
+  boolean cannotBeInFlight(KeyState state, KeyFacts facts) {
     return !isUnmatched
         && !state.hasTrait(LATER_WRITE)
         && !mayBeReplay(state, facts)

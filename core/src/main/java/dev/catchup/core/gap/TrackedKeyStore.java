@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a gap table, off the heap. Not thread-safe. */
@@ -37,9 +36,9 @@ final class TrackedKeyStore {
   private static final int GAP_AGE = 10;
   private static final int GAP_GROUP_ID = 11;
   private static final int GAP_HELD_POSITION = 12;
-  private static final int SAVED_COLUMN_COUNT = 13;
-  private static final int GAP_FIXED_NANOS = 13;
-  private static final int GAP_PEAK_VALID_UNTIL = 14;
+  private static final int GAP_PEAK_VALID_UNTIL = 13;
+  private static final int SAVED_COLUMN_COUNT = 14;
+  private static final int GAP_FIXED_NANOS = 14;
   private static final int COLUMN_COUNT = 15;
 
   /** With the key ID, and the empty slots of the hash table. */
@@ -86,17 +85,6 @@ final class TrackedKeyStore {
     KeyId key = row.state().getKey();
     writeRow(table.findOrInsertSlot(key.low(), key.high()), row);
     peakSize = Math.max(peakSize, table.getSize());
-  }
-
-  List<KeyId> listKeys(Predicate<TrackedKey> condition, int maxCount) {
-    List<KeyId> keys = new ArrayList<>();
-    forEachRow(
-        row -> {
-          if (keys.size() < maxCount && condition.test(row)) {
-            keys.add(row.state().getKey());
-          }
-        });
-    return keys;
   }
 
   void forEachRow(Consumer<TrackedKey> consumer) {
@@ -146,8 +134,6 @@ final class TrackedKeyStore {
       for (int column = 0; column < SAVED_COLUMN_COUNT; column++) {
         store.table.setColumn(slot, column, input.readLong());
       }
-      store.table.setColumn(
-          slot, GAP_PEAK_VALID_UNTIL, store.table.getColumn(slot, GAP_VALID_UNTIL));
       long flags = store.table.getColumn(slot, FLAGS);
       CheckpointInput.checkValue(
           getOrdinal(flags, TYPE_SHIFT) < TYPES.length
@@ -257,18 +243,5 @@ final class TrackedKeyStore {
 
   private static int getOrdinal(long flags, int shift) {
     return (int) (flags >>> shift) & 0xf;
-  }
-
-  List<KeyId> listUnconfirmedKeys() {
-    List<KeyId> keys = new ArrayList<>();
-    forEachRow(
-        row -> {
-          if (row.gap() == null
-              ? row.state().type() != KeyState.Type.CORRECT
-              : row.gap().stage() != Gap.Stage.CONFIRMED) {
-            keys.add(row.state().getKey());
-          }
-        });
-    return keys;
   }
 }

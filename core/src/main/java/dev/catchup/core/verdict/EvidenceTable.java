@@ -27,23 +27,25 @@ final class EvidenceTable {
   /** The backup of an earlier table with gaps, and when another table was first seen. */
   private record ReplacedBackup(TableBackup content, long replacedNanos) {}
 
-  /** Bounds the offers of a backup whose findings the present table cannot adopt. */
-  private static final long OFFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
-
-  /** For this long it is offered without a finding, for the ages of its gaps. */
+  /** For this long it is offered, for the ages of its gaps. */
   private static final long AGE_OFFER_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Each list is indexed by shard. */
   private final Map<String, List<@Nullable LatestReport>> reportsByView = new HashMap<>();
 
+  private final DetailCache details = new DetailCache();
   private final Map<ViewShard, Backup> backups = new HashMap<>();
   private final Map<ViewShard, ReplacedBackup> replacedBackups = new HashMap<>();
   private final Set<ViewShard> viewShardsWithoutResult = new HashSet<>();
   private final Map<String, Failure> callFailuresByAgent = new HashMap<>();
   private final OutageTable outages = new OutageTable();
 
-  /** Ignores a report that was requested before the one that the table holds. */
-  void recordReport(
+  /**
+   * Ignores a report that was requested before the one that the table holds.
+   *
+   * @return false if the details of one of its groups are unknown
+   */
+  boolean recordReport(
       ViewShard viewShard, long epoch, ViewShardReport report, LatestReport.Call call) {
     List<@Nullable LatestReport> reports =
         reportsByView.computeIfAbsent(viewShard.view(), _ -> new ArrayList<>());
@@ -56,7 +58,7 @@ final class EvidenceTable {
       reports.set(viewShard.shard(), latest);
     }
     if (!latest.recordReport(report, epoch, call)) {
-      return;
+      return true;
     }
     outages.recordReport(viewShard, call.agent(), latest);
     if (report.backup() != null && report.result() != null) {
@@ -67,6 +69,11 @@ final class EvidenceTable {
     } else {
       viewShardsWithoutResult.add(viewShard);
     }
+    return report.result() == null || details.recordResult(viewShard, report.result());
+  }
+
+  DetailCache getDetails() {
+    return details;
   }
 
   void recordCallSuccess(String agent) {
@@ -115,6 +122,7 @@ final class EvidenceTable {
     }
     outages.removeViewShard(viewShard);
     viewShardsWithoutResult.remove(viewShard);
+    details.removeViewShard(viewShard);
     backups.remove(viewShard);
     replacedBackups.remove(viewShard);
   }
@@ -137,11 +145,9 @@ final class EvidenceTable {
   }
 
   /**
-   * Returns a backup for each of an agent's view-shards that has no result now, or has a finding of
-   * an earlier table.
+   * Returns a backup for each of an agent's view-shards that has no result now, or has a new table.
    */
-  Map<ViewShard, TableBackup> listBackups(
-      String agent, Map<ViewShard, Assignment> assignments, FindingTable findings) {
+  Map<ViewShard, TableBackup> listBackups(String agent, Map<ViewShard, Assignment> assignments) {
     boolean hasCallFailed = getCallFailure(agent) != null;
     if (!hasCallFailed && viewShardsWithoutResult.isEmpty() && replacedBackups.isEmpty()) {
       return Map.of();
@@ -157,7 +163,7 @@ final class EvidenceTable {
       TableBackup backup =
           hasCallFailed || viewShardsWithoutResult.contains(viewShard)
               ? last.content()
-              : findReplacedBackup(viewShard, last.tableId(), findings);
+              : findReplacedBackup(viewShard);
       if (backup != null && backup.fitsAfter(byteCount)) {
         selected.put(viewShard, backup);
         byteCount += backup.getBytes().length;
@@ -182,21 +188,15 @@ final class EvidenceTable {
     }
   }
 
-  private @Nullable TableBackup findReplacedBackup(
-      ViewShard viewShard, long tableId, FindingTable findings) {
+  private @Nullable TableBackup findReplacedBackup(ViewShard viewShard) {
     ReplacedBackup replaced = replacedBackups.get(viewShard);
     LatestReport latest = getLatestReport(viewShard);
-    if (replaced == null || latest == null || isExpired(replaced, latest.getRequestNanos())) {
-      return null;
-    }
-    boolean isNeeded =
-        latest.getRequestNanos() - replaced.replacedNanos() < AGE_OFFER_NANOS
-            || findings.getOpenFindings(viewShard).stream()
-                .anyMatch(finding -> finding.round().tableId() != tableId);
-    return isNeeded ? replaced.content() : null;
+    return replaced == null || latest == null || isExpired(replaced, latest.getRequestNanos())
+        ? null
+        : replaced.content();
   }
 
   private static boolean isExpired(ReplacedBackup backup, long nowNanos) {
-    return nowNanos - backup.replacedNanos() >= OFFER_TIMEOUT_NANOS;
+    return nowNanos - backup.replacedNanos() >= AGE_OFFER_NANOS;
   }
 }

@@ -1,8 +1,10 @@
 package dev.catchup.core.audit;
 
+import static dev.catchup.core.audit.AuditFixture.listGroupIds;
 import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.finding.FindingOffer;
 import dev.catchup.core.gap.TableKeeper;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
@@ -46,7 +48,7 @@ class HotKeyTest {
         .extracting(GapGroup::id)
         .containsExactly(groupId);
     putHotKey(22);
-    assertThat(fixture.runRound().gaps().addedCountsOfEmptyGroups()).containsKey(groupId);
+    assertThat(listGroupIds(fixture.runRound())).doesNotContain(groupId);
   }
 
   @Test
@@ -57,7 +59,7 @@ class HotKeyTest {
 
     moveView(true);
 
-    assertThat(fixture.runRounds(3).gaps().addedCountsOfEmptyGroups()).containsKey(groupId);
+    assertThat(listGroupIds(fixture.runRounds(3))).doesNotContain(groupId);
   }
 
   @ParameterizedTest
@@ -171,10 +173,12 @@ class HotKeyTest {
 
   private void moveView(boolean hasSameContent) throws IOException {
     TableBackup backup = fixture.keeper.getBackup();
-    fixture.binding = new TableKeeper.Binding(2, 2, hasSameContent ? 1 : 2, 1);
+    FindingOffer offer = fixture.createOffer();
+    fixture.binding = new TableKeeper.Binding(2, hasSameContent ? 1 : 2, 1, hasSameContent ? 1 : 2);
     fixture.restartCopyAgent(null);
     fixture.runRound();
     fixture.keeper.restoreBackup(backup, fixture.nowNanos);
+    fixture.acceptOffer(offer);
   }
 
   /** Commits one version per round, whose value is the position that {@code applier} receives. */

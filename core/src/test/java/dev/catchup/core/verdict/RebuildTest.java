@@ -14,6 +14,7 @@ import dev.catchup.core.finding.Finding;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.recovery.FindingLoss;
 import dev.catchup.core.recovery.LogPosition;
+import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.ViewShardReport;
@@ -131,16 +132,16 @@ class RebuildTest {
   }
 
   @Test
-  void endsOnlyAfterTheFindingsOfAnOldLogHaveMerged() {
+  void endsOnlyAfterTheOwnerHasAdoptedTheFindingsOfAnOldLog() {
     MonitorFixture monitor = new MonitorFixture();
     monitor.commitResult(buildResult(1, 1, createGap(1, 41)));
     monitor.state.suspectLoss(LOG_END);
     monitor.commitBatches();
-    monitor.recordResult(buildResult(2, 1, createGroup(2, 20, 30, true, 0)));
+    GapGroup range = createGroup(2, 20, 30, true, 0);
 
-    monitor.state.applyBatch(monitor.planBatch().orElseThrow(), monitor.nowNanos);
+    monitor.commitResult(buildResult(2, 1, range));
     assertWithheld(monitor);
-    monitor.commitBatches();
+    monitor.commitResult(buildResult(2, 2, range).withAdoptionOf(monitor.takeOffer()));
 
     assertThat(monitor.getVerdict().status()).isEqualTo(Status.MISSING);
     assertThat(monitor.state.listOpenFindings()).extracting(Finding::id).containsExactly(2L);

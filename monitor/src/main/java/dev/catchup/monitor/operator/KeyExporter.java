@@ -3,6 +3,7 @@ package dev.catchup.monitor.operator;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.catchup.core.finding.Finding;
+import dev.catchup.core.finding.FindingKeys;
 import dev.catchup.core.index.KeyTable;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapGroup;
@@ -243,8 +244,10 @@ public final class KeyExporter {
     }
     for (Finding finding : findings) {
       long count = countsByGroupId.getOrDefault(finding.group().id(), 0L);
+      boolean hasUnknownKeys = finding.keys().holderId() == FindingKeys.NO_HOLDER;
       if (count < finding.group().recordCount()
-          && pages.stream().anyMatch(page -> page.getTableId() != finding.round().tableId())) {
+          && (hasUnknownKeys
+              || pages.stream().anyMatch(page -> page.getTableId() != finding.round().tableId()))) {
         addProblem(
             viewShard,
             "after a restart or a move, the copy agent lists %d of the %d keys of finding f-%d"

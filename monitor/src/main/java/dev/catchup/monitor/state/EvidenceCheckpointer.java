@@ -10,6 +10,7 @@ import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.Outage;
 import dev.catchup.core.verdict.SourceRead;
 import dev.catchup.protocol.EvidenceClock;
+import dev.catchup.protocol.FindingCodec;
 import dev.catchup.protocol.v1.EvidenceCheckpointProto;
 import dev.catchup.protocol.v1.OutageProto;
 import dev.catchup.protocol.v1.SourceReadProto;
@@ -96,7 +97,7 @@ public final class EvidenceCheckpointer implements AutoCloseable {
     Map<ViewShard, SourceRead> reads = new HashMap<>();
     for (SourceReadProto read : proto.getSourceReadsList()) {
       reads.put(
-          StateCodec.decodeViewShard(read.getViewShard()),
+          FindingCodec.decodeViewShard(read.getViewShard()),
           new SourceRead(
               read.getSourceAgent(),
               read.getHistoryId(),
@@ -109,7 +110,7 @@ public final class EvidenceCheckpointer implements AutoCloseable {
     for (OutageProto outage : proto.getOutagesList()) {
       outages.add(
           new Outage(
-              StateCodec.decodeViewShard(outage.getViewShard()),
+              FindingCodec.decodeViewShard(outage.getViewShard()),
               outage.getOwner(),
               Enums.getIfPresent(Reason.class, outage.getReason()).or(Reason.INTERNAL_ERROR),
               nowNanos - MILLISECONDS.toNanos(outage.getAgeMillis() + downtimeMillis)));
@@ -120,7 +121,7 @@ public final class EvidenceCheckpointer implements AutoCloseable {
         .forEach(
             onset ->
                 restoredLagOnsets.put(
-                    StateCodec.decodeViewShard(onset.getViewShard()), onset.getTimeMillis()));
+                    FindingCodec.decodeViewShard(onset.getViewShard()), onset.getTimeMillis()));
   }
 
   private void writeCheckpoint() {
@@ -149,7 +150,7 @@ public final class EvidenceCheckpointer implements AutoCloseable {
         (viewShard, read) ->
             proto.addSourceReads(
                 SourceReadProto.newBuilder()
-                    .setViewShard(StateCodec.encodeViewShard(viewShard))
+                    .setViewShard(FindingCodec.encodeViewShard(viewShard))
                     .setSourceAgent(read.sourceAgent())
                     .setHistoryId(read.historyId())
                     .setHead(read.head())
@@ -158,7 +159,7 @@ public final class EvidenceCheckpointer implements AutoCloseable {
     for (Outage outage : outages) {
       proto
           .addOutagesBuilder()
-          .setViewShard(StateCodec.encodeViewShard(outage.viewShard()))
+          .setViewShard(FindingCodec.encodeViewShard(outage.viewShard()))
           .setOwner(outage.owner())
           .setReason(outage.reason().name())
           .setAgeMillis(NANOSECONDS.toMillis(nowNanos - outage.sinceNanos()));
@@ -169,7 +170,7 @@ public final class EvidenceCheckpointer implements AutoCloseable {
             (viewShard, timeMillis) ->
                 proto
                     .addLagOnsetsBuilder()
-                    .setViewShard(StateCodec.encodeViewShard(viewShard))
+                    .setViewShard(FindingCodec.encodeViewShard(viewShard))
                     .setTimeMillis(timeMillis));
     return proto.build();
   }

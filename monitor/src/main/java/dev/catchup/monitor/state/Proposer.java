@@ -8,7 +8,6 @@ import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.protocol.EvidenceClock;
 import dev.catchup.protocol.v1.BatchProto;
-import dev.catchup.protocol.v1.CommandProto;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -108,7 +107,8 @@ public final class Proposer implements AutoCloseable {
       Optional<BatchProto> batch = planner.get();
       if (batch.isPresent()) {
         boolean hasFinding =
-            batch.get().getCommandsList().stream().anyMatch(CommandProto::hasPutFinding);
+            batch.get().getCommandsList().stream()
+                .anyMatch(command -> command.hasPutFinding() || command.hasUpdateFinding());
         log.appendEntry(batch.get().toByteArray(), hasFinding)
             .get(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       }

@@ -40,7 +40,6 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
 
   public SharedState(Settings settings) {
     state = new MonitorState(settings, EvidenceClock.SYSTEM.readNanos());
-    state.awaitAdoptions();
   }
 
   /** Runs concurrently with other readers, so {@code reader} must not change the state. */

@@ -6,7 +6,7 @@ import java.util.Set;
 
 /**
  * Supports one kind of source store; discovered with {@link java.util.ServiceLoader}. Its
- * capability is {@link MultiServerConnector}.
+ * capabilities are {@link MultiServerConnector} and {@link NamedTables}.
  */
 public interface SourceConnector {
   /** Returns the value of {@code connector} that selects this connector. */

@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final int SEED_COUNT = 1_500;
@@ -44,34 +43,11 @@ class SimulationTest {
     assertThat(Simulation.runSeed(seed, null).inferenceErrorCount()).isOne();
   }
 
-  @Test
-  @ExpectedToFail(value = "simulation-4", withExceptions = AssertionError.class)
-  void closesFindingOfKeyThatBothSidesDeletedBeforeSnapshot() {
-    Simulation.runSeed(717926, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "simulation-4", withExceptions = AssertionError.class)
-  void closesFindingOfExtraRecordThatIsRemovedAtSnapshot() {
-    Simulation.runSeed(763431, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "simulation-4", withExceptions = AssertionError.class)
-  void closesFindingOfKeyThatIsInsertedAgainAfterSnapshot() {
-    Simulation.runSeed(913691, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "simulation-4", withExceptions = AssertionError.class)
-  void closesFindingOfLostKeyThatIsInsertedAgainAfterSnapshot() {
-    Simulation.runSeed(947800, null);
-  }
-
-  @Test
-  @ExpectedToFail(value = "simulation-9", withExceptions = AssertionError.class)
-  void countsKeysOfRestoredGroupInNewHistory() {
-    Simulation.runSeed(10801, null);
+  /** Each once kept a repaired finding open, or gave it a wrong count. */
+  @ParameterizedTest
+  @ValueSource(longs = {10801, 717926, 763431, 913691, 947800, 5101031, 5116554, 12021139})
+  void closesFindingsByTheirKeys(long seed) {
+    assertThat(Simulation.runSeed(seed, null).inferenceErrorCount()).isZero();
   }
 
   @Test

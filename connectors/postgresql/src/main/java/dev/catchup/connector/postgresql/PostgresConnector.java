@@ -11,16 +11,22 @@ import dev.catchup.spi.copy.BuiltInWatermarks;
 import dev.catchup.spi.copy.CopyConnector;
 import dev.catchup.spi.copy.ValueModel;
 import dev.catchup.spi.source.MultiServerConnector;
+import dev.catchup.spi.source.NamedTables;
 import dev.catchup.spi.source.SourceConnector;
 import dev.catchup.spi.source.SourceTraits;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Reads tables of PostgreSQL 16 or later, as a source or as a copy. */
 public final class PostgresConnector
-    implements SourceConnector, MultiServerConnector, CopyConnector, BuiltInWatermarks {
+    implements SourceConnector,
+        MultiServerConnector,
+        NamedTables,
+        CopyConnector,
+        BuiltInWatermarks {
   @Override
   public String getName() {
     return "postgresql";
@@ -76,5 +82,10 @@ public final class PostgresConnector
   @Override
   public ShardStorage getShardStorage(Options options, ViewDefinition view) {
     return PostgresCopy.getShardStorage(options, view);
+  }
+
+  @Override
+  public Map<Integer, String> listTableNames(Options options, Set<Integer> shardNumbers) {
+    return options.getStringsByShard("table", shardNumbers);
   }
 }

@@ -10,11 +10,12 @@ import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.gap.GapPolicy;
 import dev.catchup.core.gap.SharedLimit;
 import dev.catchup.core.gap.TableKeeper;
-import dev.catchup.core.report.Orphan;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
+import dev.catchup.protocol.FindingCodec;
 import dev.catchup.protocol.ReportCodec;
 import dev.catchup.protocol.v1.CollectResponse;
+import dev.catchup.protocol.v1.FindingOfferProto;
 import dev.catchup.simulation.engine.Node;
 import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.simulation.engine.Parameters.WatermarkKind;
@@ -92,7 +93,7 @@ public final class CopyAgentNode extends Node {
       Audit created = new Audit(createShard(), cluster.getStore());
       Checkpoint checkpoint = disk.getContent();
       if (checkpoint != null) {
-        checkpoint.table().restoreState(input -> created.getKeeper().readTable(input, readNanos()));
+        checkpoint.table().restoreState(created.shard.getOutcome()::readTable);
         checkpoint.index().restoreState(created.shard::readCheckpoint);
         created.changeCount = checkpoint.changeCount();
       }
@@ -104,7 +105,7 @@ public final class CopyAgentNode extends Node {
   CollectResponse collectReports(
       OptionalLong cursor,
       @Nullable TableBackup backup,
-      List<Orphan> orphans,
+      @Nullable FindingOfferProto offer,
       String evidenceLabel) {
     if (audit == null) {
       return new ReportCollection(cursor, readNanos()).createResponse();
@@ -113,7 +114,16 @@ public final class CopyAgentNode extends Node {
     if (backup != null) {
       audit.shard.getOutcome().restoreBackup(backup);
     }
-    orphans.forEach(audit.shard.getOutcome()::offerOrphan);
+    if (offer != null) {
+      audit
+          .shard
+          .getOutcome()
+          .acceptOffer(
+              FindingCodec.decodeOffer(offer),
+              _ -> {
+                throw new AssertionError("the hash_seed never changes, so no key is hashed again");
+              });
+    }
     return createResponse(audit.shard, cursor);
   }
 
@@ -167,11 +177,14 @@ public final class CopyAgentNode extends Node {
             Duration.ofMillis(Parameters.ROUND_INTERVAL_MILLIS));
     GapLimits limits =
         cluster.parameters.hasLowGapLimit
-            ? new GapLimits(new SharedLimit(Parameters.LOW_GAP_LIMIT - 2, 2), new SharedLimit(1, 1))
+            ? new GapLimits(
+                new SharedLimit(Parameters.LOW_GAP_LIMIT - 2, 2),
+                new SharedLimit(1, 1),
+                new SharedLimit(2, 1))
             : GapLimits.createForMemory(1 << 24);
     int storeId = cluster.copyAgents.indexOf(this);
     TableKeeper keeper =
-        new TableKeeper(new TableKeeper.Binding(storeId, -1, storeId, 0), limits, this::generateId);
+        new TableKeeper(new TableKeeper.Binding(storeId, storeId, 1, 1), limits, this::generateId);
     ShardOutcome outcome = new ShardOutcome(Cluster.VIEW_SHARD.view(), 0, keeper, () -> {}, this);
     AuditedShard shard = new AuditedShard(0, outcome, false, policy, new AtomicBoolean(), this);
     shard.setSourceAgents(
@@ -185,7 +198,7 @@ public final class CopyAgentNode extends Node {
           new Checkpoint(
               new CheckpointBytes(audit.shard::writeCheckpoint),
               audit.changeCount,
-              new CheckpointBytes(audit.getKeeper()::writeTable)));
+              new CheckpointBytes(audit.shard.getOutcome()::writeTable)));
     }
   }
 
