@@ -19,8 +19,6 @@ import dev.catchup.spi.copy.ShardRuleProvider;
 import dev.catchup.spi.copy.ValueModel;
 import dev.catchup.spi.copy.WatermarkConnector;
 import dev.catchup.spi.copy.WatermarkSource;
-import dev.catchup.spi.legacy.LegacyCopies;
-import dev.catchup.spi.legacy.LegacySources;
 import dev.catchup.spi.source.MultiServerConnector;
 import dev.catchup.spi.source.NamedTables;
 import dev.catchup.spi.source.Source;
@@ -64,15 +62,11 @@ public final class StoreParser {
       Set.of("user", "password", "ca_file", "headers", "properties");
 
   private final Map<String, SourceConnector> sourceConnectors =
-      loadConnectors(
-          SourceConnector.class, SourceConnector::getName, LegacySources.loadConnectors());
+      loadConnectors(SourceConnector.class, SourceConnector::getName);
   private final Map<String, CopyConnector> copyConnectors =
-      loadConnectors(CopyConnector.class, CopyConnector::getName, LegacyCopies.loadConnectors());
+      loadConnectors(CopyConnector.class, CopyConnector::getName);
   private final Map<String, WatermarkConnector> watermarkConnectors =
-      loadConnectors(
-          WatermarkConnector.class,
-          WatermarkConnector::getName,
-          LegacyCopies.loadWatermarkConnectors());
+      loadConnectors(WatermarkConnector.class, WatermarkConnector::getName);
 
   private boolean hasLocalAgent = true;
 
@@ -318,10 +312,8 @@ public final class StoreParser {
     return connector;
   }
 
-  private static <C> Map<String, C> loadConnectors(
-      Class<C> type, Function<C, String> nameGetter, List<C> legacyConnectors) {
+  private static <C> Map<String, C> loadConnectors(Class<C> type, Function<C, String> nameGetter) {
     Map<String, C> connectors = new TreeMap<>();
-    legacyConnectors.forEach(connector -> connectors.put(nameGetter.apply(connector), connector));
     ServiceLoader.load(type)
         .forEach(connector -> connectors.put(nameGetter.apply(connector), connector));
     return connectors;

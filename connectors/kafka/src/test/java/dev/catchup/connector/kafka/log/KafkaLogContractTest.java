@@ -1,8 +1,8 @@
 package dev.catchup.connector.kafka.log;
 
-import dev.catchup.connector.contract.CopyFixture.Capability;
 import dev.catchup.connector.contract.copy.CopyConnectorContract;
 import dev.catchup.connector.contract.copy.CopyFixture;
+import dev.catchup.connector.contract.copy.CopyFixture.Capability;
 import dev.catchup.connector.kafka.LogDirectory;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.spi.Field;
