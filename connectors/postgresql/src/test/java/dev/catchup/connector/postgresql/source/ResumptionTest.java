@@ -104,6 +104,21 @@ class ResumptionTest {
   }
 
   @Test
+  void keepsHistoryWhoseLastCommitWasOnDroppedPartition() throws Exception {
+    createPartitionedTable();
+    ResumePoint point;
+    try (PostgresSourceReader reader = openReader(Map.of())) {
+      sink.readToHead(reader, 0);
+      server.executeSql("DELETE FROM t2");
+      sink.readToHead(reader, 0);
+      server.executeSql("DROP TABLE t2");
+      point = sink.readToHead(reader, 0).getResumePoint();
+    }
+
+    assertThat(resumeTable(point).rowCount()).isOne();
+  }
+
+  @Test
   void keepsHistoriesAfterCrashBetweenCheckpointsOfPublicationSwitch() throws Exception {
     server.executeSql(
         "CREATE TABLE s0 (id int PRIMARY KEY); CREATE TABLE s1 (id int PRIMARY KEY)",
