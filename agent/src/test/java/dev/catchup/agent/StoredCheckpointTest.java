@@ -66,6 +66,7 @@ class StoredCheckpointTest {
     cluster.waitForReport(0, isVerifiedTo(9));
     assertThat(waitForGroup().id()).hasToString(expectedGroupId);
     assertThat(cluster.source.deliveredCount).hasValue(0);
+    assertThat(cluster.copy.deliveredCount).hasValue(0);
   }
 
   @Test

@@ -24,21 +24,16 @@ final class GapCheckpoint {
 
   private final CheckpointFile file;
 
-  /** Where releases through 73584b5f saved the tables; it is only read. */
-  private final CheckpointFile legacyFile;
-
   private final Map<Integer, AuditedShard> shards;
 
-  GapCheckpoint(CheckpointFile file, CheckpointFile legacyFile, Map<Integer, AuditedShard> shards) {
+  GapCheckpoint(CheckpointFile file, Map<Integer, AuditedShard> shards) {
     this.file = file;
-    this.legacyFile = legacyFile;
+
     this.shards = shards;
   }
 
   void restoreTables() {
-    if (!file.load(this::readTables)) {
-      legacyFile.load(this::readTables);
-    }
+    file.load(this::readTables);
   }
 
   void writeIfDue(Duration interval) {
@@ -51,7 +46,6 @@ final class GapCheckpoint {
     file.waitForCommit();
     writeIfChanged(Duration.ZERO);
     file.close();
-    legacyFile.close();
   }
 
   private void writeIfChanged(Duration interval) {

@@ -3,6 +3,8 @@ package dev.catchup.agent.copy;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
+import dev.catchup.agent.checkpoint.StateIdentity;
+import dev.catchup.agent.checkpoint.StateIdentity.Scope;
 import dev.catchup.agent.copy.AuditedShard.Round;
 import dev.catchup.agent.migration.ReleasedOverwrites;
 import dev.catchup.agent.support.Environment;
@@ -30,7 +32,6 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.ShardStorage;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,15 +47,6 @@ import org.slf4j.LoggerFactory;
 
 /** Audits the view-shards of one store: reads its changes, then opens a round for each of them. */
 final class StoreAuditor implements AutoCloseable {
-  /** What must be equal for one auditor to take over from another. */
-  record Identity(
-      String view, long projectionFingerprint, String signature, @Nullable URI healthUrl) {
-    static Identity create(ClusterConfig cluster, CopyConfig copy) {
-      long fingerprint =
-          getView(cluster, copy.view()).projection().computeFingerprint(cluster.hashSeed());
-      return new Identity(copy.view(), fingerprint, copy.signature(), copy.healthUrl());
-    }
-  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreAuditor.class);
 
@@ -66,8 +58,7 @@ final class StoreAuditor implements AutoCloseable {
 
   private static final long NAMING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private final Identity identity;
-  private final GapBinding gapBinding;
+  private final StateIdentity identity;
   private final Map<Integer, AuditedShard> shards = new HashMap<>();
   private final AuditRequest requestHeader;
   private final SourceAgentClient client;
@@ -100,11 +91,17 @@ final class StoreAuditor implements AutoCloseable {
     this.control = control;
     this.client = client;
     this.predecessor = predecessor;
-    identity = Identity.create(cluster, copy);
+    identity = StateIdentity.identifyCopy(cluster, agent.name(), copy);
     ViewConfig view = getView(cluster, copy.view());
     keyHasher = Hashers.createRowHasher(view.projection(), cluster.hashSeed());
     long keySpaceId = keyHasher.hashKey(new byte[1], 0, 1).high();
-    gapBinding = new GapBinding(identity, agent.name(), copy.contentSignature(), keySpaceId);
+    long fingerprint = view.projection().computeFingerprint(cluster.hashSeed());
+    TableKeeper.Binding tableBinding =
+        new TableKeeper.Binding(
+            identity.hashBinding(Scope.GAP_TABLE),
+            identity.hashBinding(Scope.GAP_CONTENT),
+            keySpaceId,
+            fingerprint);
     AtomicBoolean hasViewMatched = new AtomicBoolean();
     for (int number : copy.shards()) {
       ShardOutcome outcome = predecessor == null ? null : predecessor.findOutcome(number);
@@ -112,7 +109,9 @@ final class StoreAuditor implements AutoCloseable {
           number,
           new AuditedShard(
               number,
-              outcome == null ? createOutcome(number, limits, signal) : outcome,
+              outcome == null
+                  ? createOutcome(copy.view(), number, tableBinding, limits, signal)
+                  : outcome,
               view.projection().ttl() != null,
               createPolicy(cluster, view),
               hasViewMatched,
@@ -123,7 +122,7 @@ final class StoreAuditor implements AutoCloseable {
             .setAgentName(agent.name())
             .setProtocolVersion(ProtocolVersion.CURRENT)
             .setView(copy.view())
-            .setProjectionFingerprint(identity.projectionFingerprint())
+            .setProjectionFingerprint(fingerprint)
             .build();
     scrubSchedule =
         new ScrubSchedule(view.scrubPeriod(), agent.scrubMaxBytesPerSecond(), System.nanoTime());
@@ -135,17 +134,9 @@ final class StoreAuditor implements AutoCloseable {
                 requestHeader,
                 view.projection().ttl() != null,
                 hasViewMatched::get,
-                new ReleasedOverwrites(
-                    checkpointDirectory, identity.view(), identity.projectionFingerprint()))
+                new ReleasedOverwrites(checkpointDirectory, copy.view(), fingerprint))
             : null;
-    checkpoints =
-        new StoreCheckpoints(
-            checkpointDirectory,
-            gapBinding,
-            cluster.hashSeed(),
-            view.projection().formatCopyHashRevision(),
-            shards,
-            sharedCopy);
+    checkpoints = new StoreCheckpoints(checkpointDirectory, identity, shards, sharedCopy);
     thread = new PeriodicThread("audit-" + copy.view(), this::auditStore, this::releaseResources);
 
     reader =
@@ -176,8 +167,16 @@ final class StoreAuditor implements AutoCloseable {
     thread.wakeUp();
   }
 
-  Identity getIdentity() {
+  StateIdentity getIdentity() {
     return identity;
+  }
+
+  String getViewName() {
+    return requestHeader.getView();
+  }
+
+  long getProjectionFingerprint() {
+    return requestHeader.getProjectionFingerprint();
   }
 
   Set<Integer> getShardNumbers() {
@@ -196,7 +195,7 @@ final class StoreAuditor implements AutoCloseable {
   void applySettings(ClusterConfig cluster) {
     Duration roundInterval = cluster.audit().roundInterval();
     roundSchedule.setInterval(roundInterval);
-    ViewConfig view = getView(cluster, identity.view());
+    ViewConfig view = getView(cluster, getViewName());
     if (scrubSchedule.setPeriod(view.scrubPeriod())) {
       reader.requestScrub(System.nanoTime());
     }
@@ -275,7 +274,7 @@ final class StoreAuditor implements AutoCloseable {
         readTime = takeOver();
         LOGGER.info(
             "Read view {} in {} ms",
-            identity.view(),
+            getViewName(),
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
       }
       reader.recordLargestShard(
@@ -377,7 +376,7 @@ final class StoreAuditor implements AutoCloseable {
               .recordKeyNames(keys, Maps.transformValues(foundKeys, KeyNames::formatKey));
         } catch (IOException e) {
           // Closing the reader would cost a scan of the whole store; the next round tries again.
-          LOGGER.debug("Cannot list the keys of view {}", identity.view(), e);
+          LOGGER.debug("Cannot list the keys of view {}", getViewName(), e);
         }
       }
     }
@@ -390,7 +389,7 @@ final class StoreAuditor implements AutoCloseable {
     Failure previous = readFailure;
     readFailure = Failure.continueFailure(previous, problem, System.nanoTime());
     if ((previous == null || !previous.problem().equals(problem)) && !thread.isClosed()) {
-      LOGGER.warn("Cannot read view {}: {}", identity.view(), cause, exception);
+      LOGGER.warn("Cannot read view {}: {}", getViewName(), cause, exception);
     }
     reader.closeReader();
   }
@@ -430,11 +429,10 @@ final class StoreAuditor implements AutoCloseable {
     }
   }
 
-  private ShardOutcome createOutcome(int shard, GapLimits limits, FindingSignal signal) {
-    TableKeeper keeper =
-        new TableKeeper(gapBinding.createTableBinding(), limits, Environment.SYSTEM::generateId);
-    return new ShardOutcome(
-        identity.view(), shard, keeper, signal::signalChange, Environment.SYSTEM);
+  private static ShardOutcome createOutcome(
+      String view, int shard, TableKeeper.Binding binding, GapLimits limits, FindingSignal signal) {
+    TableKeeper keeper = new TableKeeper(binding, limits, Environment.SYSTEM::generateId);
+    return new ShardOutcome(view, shard, keeper, signal::signalChange, Environment.SYSTEM);
   }
 
   private static GapPolicy createPolicy(ClusterConfig cluster, ViewConfig view) {

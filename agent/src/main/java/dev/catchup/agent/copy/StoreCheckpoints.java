@@ -1,14 +1,13 @@
 package dev.catchup.agent.copy;
 
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
+import dev.catchup.agent.checkpoint.StateIdentity;
 import dev.catchup.agent.copy.feed.CopyFeed;
+import dev.catchup.agent.migration.ReleasedBindings;
 import dev.catchup.core.report.Problem;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when the checkpoints of one store are loaded and written. */
@@ -29,22 +28,19 @@ final class StoreCheckpoints {
 
   StoreCheckpoints(
       CheckpointDirectory directory,
-      GapBinding gapBinding,
-      long hashSeed,
-      String hashRevision,
+      StateIdentity identity,
       Map<Integer, AuditedShard> shards,
       @Nullable SharedCopy sharedCopy) {
     this.directory = directory;
     this.sharedCopy = sharedCopy;
 
-    Set<Integer> sortedNumbers = new TreeSet<>(shards.keySet());
-    String binding = List.of(gapBinding.identity(), hashSeed, sortedNumbers).toString();
     indexes =
-        new IndexCheckpoint(directory.openFileByBinding("copy", binding + hashRevision), shards);
+        new IndexCheckpoint(
+            directory.openFileByBinding("copy", ReleasedBindings.listIndexBindings(identity)),
+            shards);
     gaps =
         new GapCheckpoint(
-            directory.openFileByBinding("gaps", gapBinding.formatBinding() + sortedNumbers),
-            directory.openFileByBinding("gaps", binding),
+            directory.openFileByBinding("gaps", ReleasedBindings.listGapBindings(identity)),
             shards);
   }
 

@@ -22,4 +22,32 @@ public final class ReleasedBindings {
         .map(identity -> identity.selectShard(shard).formatBinding(Scope.SOURCE_SHARD))
         .toList();
   }
+
+  public static List<String> listIndexBindings(StateIdentity copy) {
+    return List.of(
+        copy.formatBinding(Scope.COPY_INDEX),
+        formatStore(copy) + copy.getSetting(Setting.HASH_REVISION));
+  }
+
+  /** The second is that of 499bfd9b, and the third that of 73584b5f. */
+  public static List<String> listGapBindings(StateIdentity copy) {
+    return List.of(
+        copy.formatBinding(Scope.GAP_FILE),
+        copy.formatBinding(Scope.GAP_TABLE) + copy.getSetting(Setting.SHARDS),
+        formatStore(copy));
+  }
+
+  private static String formatStore(StateIdentity copy) {
+    return "[Identity[view=%s, projectionFingerprint=%s, signature=%s, healthUrl=%s], %s, %s]"
+        .formatted(
+            Stream.of(
+                    Setting.VIEW,
+                    Setting.PROJECTION,
+                    Setting.ACCESS,
+                    Setting.HEALTH_URL,
+                    Setting.HASH_SEED,
+                    Setting.SHARDS)
+                .map(copy::getSetting)
+                .toArray());
+  }
 }
