@@ -19,7 +19,7 @@ def run_case(case: RegisteredCase, servers: SharedServers) -> str:
         return "ERROR"
     start_time = time.monotonic()
     try:
-        outcome, message = "PASS", case.run(case.name, servers)
+        outcome, message = "PASS", str(case.run(case.name, servers))
     except VerdictError as error:
         outcome, message = "FAIL", str(error)
     except SkippedCaseError as error:
