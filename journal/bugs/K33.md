@@ -1,7 +1,7 @@
 # K33: several flipped bits can name the wrong record
 
 - IDs: K33
-- Status: impossible to fix
+- Status: impossible to fix for a Kafka batch without another replica; fixed for Lucene
 - Test: DamagedSegmentTest.namesNoDocumentByTheFooterChecksumAlone, KafkaLogFilesTest.namesNoIntactRecordWithoutAnotherReplica, KafkaPipelineTest.namesNoIntactRecordWhenSeveralFlipsImitateOne
 
 A model-run review found it, by reading. **Cause.** A CRC locates one flipped bit, but several flips can have the syndrome of another bit.
@@ -15,8 +15,8 @@ only if the bit was an imitation. A true flip that equals an older version is `s
 A located bit in a key, a header or an uncompared part of a value is still trusted, since the source has no hash of those. An odd number of flips imitates it
 with a chance of their bit count over 2^31, and the record that is then named is in a batch that no consumer can read.
 
-**Lucene, impossible to fix.** A located bit is confirmed against the stored values, so one in a declared field is never imitated. What
+**Lucene, fixed.** A located bit is confirmed against the stored values, so one in a declared field is never imitated. What
 remains needs a file that was never seen intact, with both the damage and the imitated bit in data without redundancy, such as an undeclared
 stored field. "Several bits of document 700 flipped" and "document 700 was written so, and one bit of document 20 flipped" then give the same
-file, and the source has neither value. P2 demands document 20 in the second case, and forbids it in the first. Naming a bit only if it resolves
-a contradiction was tried and undone, because every true single flip in such a field became `UNKNOWN`.
+file, and the source has neither value. P2 demands document 20 in the second case, and forbids it in the first. So such a bit is named only if it resolves
+a contradiction between stored and indexed values. Otherwise the shard is `UNKNOWN`, also after a true single flip there.

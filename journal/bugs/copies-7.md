@@ -1,7 +1,7 @@
 # copies-7: an intact index never matches if the source's documents have its `shard_field`
 
 - IDs: copies-7
-- Status: fixed, as far as the detail names the member and the remedy
+- Status: fixed
 - Test: MappingTest.namesShardFieldAsTheCauseIfNoDocumentMatches
 
 Found by a model-run test on real processes ([report](../finds/copies.md)). Every shard is `UNKNOWN` (`configuration_mismatch`).

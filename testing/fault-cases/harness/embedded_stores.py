@@ -65,7 +65,7 @@ class RocksDbWriter(StoreWriter):
         self.run_command("write_batch", uses_wal=uses_wal, operations=operations + [["put", "w", str(self.position)]] * writes_watermark)
 
     def start_audit(self, options=(), **view):
-        self.start_catchup("rocksdb", {"key_layout": self.row_key_format.format("{key}"), "watermark_key": "w", **dict(options)}, **view)
+        self.start_catchup("rocksdb", {"key_layout": self.row_key_format.format("{key}"), "watermark_key": "w", "watermark_value": "last_applied", **dict(options)}, **view)
 
 
 class LuceneWriter(StoreWriter):
@@ -80,4 +80,4 @@ class LuceneWriter(StoreWriter):
             self.run_command("commit_index", watermark=str(self.position))
 
     def start_audit(self, options=(), **view):
-        self.start_catchup("lucene", {"watermark_key": "watermark", **dict(options)}, projection={"fields": self.field_types}, **view)
+        self.start_catchup("lucene", {"watermark_key": "watermark", "watermark_value": "last_applied", **dict(options)}, projection={"fields": self.field_types}, **view)

@@ -89,7 +89,7 @@ class LogCase(NodeCase):
     def build_copy_config(self, view="copy", has_watermark=True, **options):
         return {"view": view, "connector": "rocksdb", "health_url": self.health_url,
                 "options": {"path": str(self.directory / "copy" / view), "key_layout": "d/{shard}/{key}",
-                            **({"watermark_key": "w/{shard}"} if has_watermark else {}), **options}}
+                            **({"watermark_key": "w/{shard}", "watermark_value": "last_applied"} if has_watermark else {}), **options}}
 
     def start_cluster(self, view=(), source=(), copies=None, source_agents=("source-0",), copy_agents=("copy-0",), **top_level):
         """The first of `copy_agents` owns `copies`."""

@@ -86,7 +86,7 @@ class TopicUpgrade(UpgradeCluster):
 
     def build_entry(self, table):
         return {**self.case.copy.build_store_config(table=table), "watermark_source": {
-            "connector": "postgresql", "options": {"url": self.case.copy.url, "user": "postgres", "query": f"SELECT {table} FROM progress"}}}
+            "connector": "postgresql", "options": {"url": self.case.copy.url, "user": "postgres", "query": f"SELECT {table} FROM progress", "watermark_value": "last_applied"}}}
 
     def apply_rows(self, first_key, last_key, table):
         self.case.copy.execute_sql(f"BEGIN; DELETE FROM items WHERE id BETWEEN {first_key} AND {last_key}; {build_insert(first_key, last_key)}"

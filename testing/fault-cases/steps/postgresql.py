@@ -99,7 +99,7 @@ def start_watermark_endpoint(case, get_response):
     threading.Thread(target=server.serve_forever, daemon=True).start()
     case.callback(server.server_close)
     case.callback(server.shutdown)
-    return {"connector": "http", "options": {"url": f"http://127.0.0.1:{server.server_port}/{{shard}}"}}
+    return {"connector": "http", "options": {"url": f"http://127.0.0.1:{server.server_port}/{{shard}}", "watermark_value": "last_applied"}}
 
 
 def audit_merged_table(case):
@@ -108,7 +108,7 @@ def audit_merged_table(case):
     case.copy = Server(case, "copy", f"{SCHEMA} {build_insert(1, 200)} CREATE TABLE progress (position pg_lsn); "
                                      f"INSERT INTO progress VALUES ('{get_flush_position(case.source)}')")
     watermark = {"connector": "postgresql", "options": {
-        "url": case.copy.url, "user": "postgres", "query": "SELECT shard, position FROM progress, generate_series(0, 1) shard"}}
+        "url": case.copy.url, "user": "postgres", "query": "SELECT shard, position FROM progress, generate_series(0, 1) shard", "watermark_value": "last_applied"}}
     case.start_catchup({**case.source.build_store_config(table="items_{shard}"), "shards": 2},
                        {**case.copy.build_store_config(), "watermark_source": watermark}, watermark="contiguous")
     case.assert_baseline()

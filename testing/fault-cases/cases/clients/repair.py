@@ -101,7 +101,7 @@ def audit_index_with_lossy_sink(case, **options):
     case.create_index()
     case.index_documents({options.get("key_template", "{id}").format(id=key): document for key, document in build_documents(1, 20).items()})
     case.call_opensearch("POST", f"{case.identifier}/_refresh")
-    watermark_options = {"url": case.source.url, "user": "postgres", "query": "SELECT pg_current_wal_flush_lsn()"}
+    watermark_options = {"url": case.source.url, "user": "postgres", "query": "SELECT pg_current_wal_flush_lsn()", "watermark_value": "last_applied"}
     case.start_catchup(case.source.build_store_config(), watermark="contiguous", copy_config={
         **case.build_index_config(**options), "watermark_source": {"connector": "postgresql", "options": watermark_options}})
     case.assert_caught_up()

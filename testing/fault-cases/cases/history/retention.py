@@ -64,7 +64,7 @@ def start_table_sink(case):
         case.call_client("produce-range", case.topic, shard, f"s{shard}-", 100, SMALL_DOCUMENT)
         case.copy.execute_sql(f"INSERT INTO items SELECT 's{shard}-' || i, 'x' FROM generate_series(0, 99) i")
     return [{"view": "copy", **case.copy.build_store_config(), "watermark_source": {"connector": "postgresql", "options": {
-        "url": case.copy.url, "user": "postgres", "query": "SELECT shard, position FROM progress"}}}]
+        "url": case.copy.url, "user": "postgres", "query": "SELECT shard, position FROM progress", "watermark_value": "last_applied"}}}]
 
 
 @register_log_case(control={"trimmed_partitions": (0, 1)})

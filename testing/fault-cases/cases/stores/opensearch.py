@@ -69,9 +69,9 @@ def check_malformed_scaled_element(case, field=None, value=(1, "unknown"), copy_
     case.assert_missing(11)
 
 
-@register_kafka_case(control={"options": {}})
-def check_shard_field_of_source(case, options=(("shard_field", "shard"),)):
-    """copies-7: shard_field names a member that the source's documents have too, and the view holds whole documents."""
+@register_kafka_case(control={"ignores_member": True})
+def check_shard_field_of_source(case, ignores_member=False):
+    """copies-7: shard_field names a member that the source's documents have too. The verdict names it, and its remedy works."""
     case.create_topic(2)
     case.create_index()
     for partition in range(2):
@@ -79,8 +79,13 @@ def check_shard_field_of_source(case, options=(("shard_field", "shard"),)):
         case.produce_records(documents, partition)
         case.index_documents(documents)
     case.commit_offsets()
-    case.audit_topic(case.build_index_config(**dict(options)))
-    case.assert_baseline()
+    if ignores_member:
+        case.audit_topic(case.build_index_config(shard_field="shard"), projection={"ignored_fields": ["shard"]})
+        case.assert_baseline()
+    else:
+        case.audit_topic(case.build_index_config(shard_field="shard"))
+        case.assert_within(DETECTION_SECONDS, "UNKNOWN, with the member's name", "UNKNOWN", stable_seconds=5,
+                           is_expected=lambda verdict: "shard_field 'shard'" in str(verdict))
 
 
 @register_kafka_case(control={"query_options": {}})

@@ -125,7 +125,7 @@ def check_asynchronous_sink(case, synchronous_commit="off"):
     position = case.source.execute_sql("SELECT pg_current_wal_flush_lsn()")
     case.copy = Server(case, "copy", f"{SCHEMA} {ROWS} CREATE TABLE progress AS SELECT '{position}'::pg_lsn AS position",
                        synchronous_commit=synchronous_commit, wal_writer_delay="1s")
-    watermark_source = {"connector": "postgresql", "options": {"url": case.copy.url, "user": "postgres", "query": "SELECT position FROM progress"}}
+    watermark_source = {"connector": "postgresql", "options": {"url": case.copy.url, "user": "postgres", "query": "SELECT position FROM progress", "watermark_value": "last_applied"}}
     case.start_catchup(case.source.build_store_config(), {**case.copy.build_store_config(), "watermark_source": watermark_source},
                        watermark="contiguous")
     case.assert_baseline()

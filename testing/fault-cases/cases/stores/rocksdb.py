@@ -435,7 +435,7 @@ def check_rocksdb_sibling(cluster, shares_identity=True, is_repair=False):
     run_command("open_database", path=path)
     apply_entries(entries, "k7" if is_repair else None)
     cluster.config["agents"][-1]["copies"] = [{"view": "replica", "connector": "rocksdb", "health_url": f"http://127.0.0.1:{port}/health",
-                                               "options": {"path": str(path), "key_layout": "d/{key}", "watermark_key": "w"}}]
+                                               "options": {"path": str(path), "key_layout": "d/{key}", "watermark_key": "w", "watermark_value": "last_applied"}}]
     cluster.start_nodes()
     cluster.wait_for_status("MISSING" if is_repair else "CAUGHT_UP", 120)
     cluster.sleep_seconds(5)

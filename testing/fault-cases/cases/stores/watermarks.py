@@ -125,7 +125,7 @@ def check_query_watermark_stays_on_standby(case, lists_standby=True):
     case.copy = Server(case, "copy", SCHEMA + ROWS)
     standby = Server(case, "standby", primary=case.source)
     watermark = {"connector": "postgresql", "options": {
-        "url": build_url(case.source, *[standby] * lists_standby), "user": "postgres", "query": "TABLE progress"}}
+        "url": build_url(case.source, *[standby] * lists_standby), "user": "postgres", "query": "TABLE progress", "watermark_value": "last_applied"}}
     case.start_catchup(case.source.build_store_config(url=build_url(case.source, standby)),
                        {**case.copy.build_store_config(), "watermark_source": watermark}, watermark="contiguous")
     case.assert_baseline()
