@@ -19,6 +19,7 @@ import org.rocksdb.RocksDBException;
 public final class DatabaseFixture implements CopyFixture {
   private final TestStore store;
   private final Path snapshotDirectory;
+  private boolean restoresInPlace;
 
   public DatabaseFixture(Path directory) throws RocksDBException {
     this(directory, Map.of());
@@ -27,6 +28,10 @@ public final class DatabaseFixture implements CopyFixture {
   DatabaseFixture(Path directory, Map<String, String> settings) throws RocksDBException {
     store = new TestStore(directory.resolve("store"), settings, options -> {});
     snapshotDirectory = directory.resolve("snapshot");
+  }
+
+  void setRestoresInPlace(boolean newRestoresInPlace) {
+    restoresInPlace = newRestoresInPlace;
   }
 
   TestStore getStore() {
@@ -91,12 +96,21 @@ public final class DatabaseFixture implements CopyFixture {
     try (Checkpoint checkpoint = Checkpoint.create(store.getDatabase())) {
       checkpoint.createCheckpoint(snapshotDirectory.toString());
     }
+    // A checkpoint has hard links, which a restore in place would overwrite.
+    Path linkDirectory = Files.move(snapshotDirectory, snapshotDirectory.resolveSibling("links"));
+    TestStore.copyFiles(linkDirectory, snapshotDirectory);
+    TestStore.deleteFiles(linkDirectory);
+    Files.delete(linkDirectory);
   }
 
   @Override
   public void restoreSnapshot() throws IOException, RocksDBException {
     store.stop();
-    TestStore.copyFiles(snapshotDirectory, store.directory);
+    if (restoresInPlace) {
+      TestStore.overwriteFiles(snapshotDirectory, store.directory);
+    } else {
+      TestStore.copyFiles(snapshotDirectory, store.directory);
+    }
     store.open();
   }
 

@@ -21,8 +21,10 @@ class RandomizedRocksDbTest extends RandomizedCopyContract<DatabaseFixture> {
 
   @Override
   protected DatabaseFixture createFixture(Path directory, long seed) throws Exception {
-    return new DatabaseFixture(
-        directory, WRITER_SETTINGS.get((int) (seed % WRITER_SETTINGS.size())));
+    DatabaseFixture fixture =
+        new DatabaseFixture(directory, WRITER_SETTINGS.get((int) (seed % WRITER_SETTINGS.size())));
+    fixture.setRestoresInPlace(seed % 2 == 1);
+    return fixture;
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.catchup.connector.rocksdb;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.rocksdb.log.StoreFiles;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,7 +45,7 @@ class ReplacedStoreTest extends StoreTestBase {
     store.stop();
 
     if (isInPlace) {
-      overwriteFiles(siblingDirectory, store.directory);
+      TestStore.overwriteFiles(siblingDirectory, store.directory);
     } else {
       TestStore.copyFiles(siblingDirectory, store.directory);
     }
@@ -101,13 +100,6 @@ class ReplacedStoreTest extends StoreTestBase {
     target.put("d/0/key", value);
     if (isFlushed) {
       target.flush();
-    }
-  }
-
-  /** Keeps each file's inode, as {@code cp} does. */
-  private static void overwriteFiles(Path source, Path target) throws IOException {
-    for (String name : StoreFiles.listNames(source)) {
-      Files.write(target.resolve(name), Files.readAllBytes(source.resolve(name)));
     }
   }
 }

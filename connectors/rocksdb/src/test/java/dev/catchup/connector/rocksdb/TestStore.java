@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.rocksdb.ColumnFamilyOptions;
@@ -178,6 +179,19 @@ final class TestStore implements AutoCloseable {
     deleteFiles(Files.createDirectories(target));
     for (String name : StoreFiles.listNames(source)) {
       Files.copy(source.resolve(name), target.resolve(name));
+    }
+  }
+
+  /** Keeps the inode of each file that both directories have, as {@code rsync --inplace} does. */
+  static void overwriteFiles(Path source, Path target) throws IOException {
+    Set<String> names = StoreFiles.listNames(source);
+    for (String name : StoreFiles.listNames(target)) {
+      if (!names.contains(name) && Files.isRegularFile(target.resolve(name))) {
+        Files.delete(target.resolve(name));
+      }
+    }
+    for (String name : names) {
+      Files.write(target.resolve(name), Files.readAllBytes(source.resolve(name)));
     }
   }
 
