@@ -103,7 +103,7 @@ class LaggingCopyTest {
     for (long seed = 0; seed < 20; seed++) {
       Scenario scenario = new Scenario(seed, _ -> {}).startNodes();
       scenario.world.checker.recordClockSkew();
-      scenario.source.pause(9_000);
+      scenario.source.pause(9_100);
       scenario.advanceSeconds(9);
       scenario.applier.setDelay(2_000);
 
