@@ -148,8 +148,8 @@ public final class AuditedShard {
     return session.getStoredWatermark();
   }
 
-  synchronized void setTentativeWatermark(long position, boolean isOrdered) {
-    session.setTentativeWatermark(position, isOrdered);
+  synchronized void setTentativeWatermark(long position) {
+    session.setTentativeWatermark(position);
   }
 
   /** Without this, every lost record of such a shard would count as lag. */

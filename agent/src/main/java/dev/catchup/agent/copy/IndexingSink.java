@@ -102,7 +102,7 @@ sealed class IndexingSink implements CopyBatch.Consumer, CopyFeed.AuditState per
   public void setTentativeWatermark(int shard, long position) {
     watermarkChangeCount += position == tentativeWatermarksByNumber[shard] ? 0 : 1;
     tentativeWatermarksByNumber[shard] = position;
-    shardsByNumber[shard].setTentativeWatermark(position, false);
+    shardsByNumber[shard].setTentativeWatermark(position);
   }
 
   @Override

@@ -94,6 +94,7 @@ public final class CopyIndex {
     hasRowWithoutPosition = false;
     positionBound = Positions.BEFORE_FIRST;
     undoLog.clear();
+    removedRecords = null;
     records.clear();
     rows.clear();
   }
@@ -223,6 +224,7 @@ public final class CopyIndex {
 
   /**
    * Returns the last removed version of each key that was written and removed since the last call.
+   * Without a snapshot, as after a checkpoint is read, that of each removed key.
    *
    * @param isTracked whether the next call needs them
    */
@@ -424,7 +426,7 @@ public final class CopyIndex {
   private void finishChange(long slot, long position, long fingerprint) {
     if (removedRecords != null
         && fingerprint == ABSENT
-        && isChanged(slot)
+        && (isChanged(slot) || !hasSnapshot)
         && getFingerprint(slot) != ABSENT
         && removedRecords.getSize() < MAX_REMOVED_COUNT) {
       removedRecords.addEntry(

@@ -28,6 +28,7 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,6 @@ public final class CopySession {
   private long storedWatermark = Positions.NONE;
   private long tentativeWatermark = Positions.NONE;
   private long firstPosition;
-  private boolean areWritesOrdered;
   private boolean isWatermarkAmbiguous;
   private @Nullable InconclusiveRows inconclusiveRows;
   private @Nullable String selectionProblem;
@@ -123,14 +123,9 @@ public final class CopySession {
     tentativeWatermark = Positions.NONE;
   }
 
-  /**
-   * Follows {@link #setWatermark} with a claim whose writes the store may hide.
-   *
-   * @param isOrdered whether it hides none up to the newest stored record
-   */
-  public void setTentativeWatermark(long position, boolean isOrdered) {
+  /** Follows {@link #setWatermark} with a claim whose writes the store may hide. */
+  public void setTentativeWatermark(long position) {
     tentativeWatermark = Math.min(position, Positions.MAX);
-    areWritesOrdered = isOrdered;
   }
 
   /** See {@link SessionStart#firstPosition}. A change starts a new session. */
@@ -208,7 +203,7 @@ public final class CopySession {
     if (sendsWrites) {
       changes.overrides.addAll(unevaluatedWrites);
     }
-    index.takeSnapshot(changes);
+    changes.collectChanges();
     unevaluatedWrites = hasStoredWatermark ? List.of() : changes.listLastOverrides();
     SessionStart start = null;
     if (isStarting) {
@@ -338,6 +333,7 @@ public final class CopySession {
   public void readCheckpoint(CheckpointInput input) throws IOException {
     storedWatermark = input.readPosition();
     index.readCheckpoint(input);
+    index.drainRemovedRecords(storedWatermark == Positions.NONE); // Tracks the downtime's losses.
   }
 
   private void pruneDecidedKeys(GapTable table) {
@@ -377,11 +373,10 @@ public final class CopySession {
   }
 
   private long findVisiblePosition(long watermark) {
-    long shownPosition = areWritesOrdered ? index.getPositionBound() : Positions.NONE;
     if (findAmbiguousPosition() != Positions.NONE) {
-      return Math.clamp(shownPosition, storedWatermark - 1, watermark - 1);
+      return storedWatermark - 1;
     }
-    return watermark == storedWatermark ? Positions.MAX : Math.max(storedWatermark, shownPosition);
+    return watermark == storedWatermark ? Positions.MAX : storedWatermark;
   }
 
   private long findAmbiguousPosition() {
@@ -421,7 +416,18 @@ public final class CopySession {
       this.hasStoredWatermark = hasStoredWatermark;
       Map<KeyId, StoredRecord> drained = index.drainRemovedRecords(!hasStoredWatermark);
       // Sent even without sendsWrites: the first record of a copy starts a new session.
-      removedRecords = hasSeenEveryWrite && !hasStoredWatermark ? drained : Map.of();
+      boolean isUsable = (hasSeenEveryWrite || !index.hasSnapshot()) && !hasStoredWatermark;
+      removedRecords = isUsable ? drained : Map.of();
+    }
+
+    /** The first snapshot reports no changes, but a restored index knows its removals. */
+    void collectChanges() {
+      Set<KeyId> unreportedKeys = index.hasSnapshot() ? Set.of() : removedRecords.keySet();
+      index.takeSnapshot(this);
+      index.findSnapshotRecords(List.copyOf(unreportedKeys)).values().stream()
+          .filter(record -> record.fingerprint() == ABSENT)
+          .forEach(
+              record -> Collections.addAll(overrides, removedRecords.get(record.key()), record));
     }
 
     List<StoredRecord> listLastOverrides() {

@@ -93,7 +93,9 @@ record GapRule(
   private boolean hasMovedForward(Gap gap, KeyState state, KeyFacts facts) {
     // A stored position below that of a known entry dates content that the history has just lost.
     boolean isDatedVersion =
-        mayBeHiddenVersion(gap, state) && state.hasTrait(OLDER_VERSION) && !state.hasTrait(INEXACT_POSITION);
+        mayBeHiddenVersion(gap, state)
+            && state.hasTrait(OLDER_VERSION)
+            && !state.hasTrait(INEXACT_POSITION);
     return hasNewerVersion(gap, state, facts)
         || wasCorrectSinceLastRead(gap, state)
         || (isDatedVersion && mayHaveMovedForward(gap, state, facts));
@@ -114,7 +116,8 @@ record GapRule(
         && state.validUntil() == Positions.NONE
         && Math.max(passedPosition, Positions.BEFORE_FIRST) < historyFloor
         && (heldPosition < 0
-            || (Math.max(gap.heldPosition(), correctThrough) < heldPosition && heldPosition <= historyFloor));
+            || (Math.max(gap.heldPosition(), correctThrough) < heldPosition
+                && heldPosition <= historyFloor));
   }
 
   /** The source can end a gap without a write of the copy, by returning to the held content. */

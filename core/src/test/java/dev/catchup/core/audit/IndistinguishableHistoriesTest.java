@@ -75,7 +75,7 @@ class IndistinguishableHistoriesTest {
   void confirmsASkipInAnIdleStoreThatMayHideWrites() {
     AuditFixture fixture = createVerifiedCopy(false);
     fixture.commitEntry(100, 500, 1);
-    fixture.copy.setTentativeWatermark(100, true);
+    fixture.copy.setTentativeWatermark(100);
 
     assertThat(listConfirmed(fixture.runRounds(60))).hasSize(1);
   }
