@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param stalledPosition where the verified position of a copy without a watermark has stood for
  *     {@code gap_timeout}, or NONE
  * @param hasHiddenEntries the history no longer reaches back to the previous round's watermark
- * @param elapsedNanos from the start of the previous round's read to the start of this one's
+ * @param elapsedNanos from the previous round's read, or the table's restoration, to this read
  * @param readNanos how long this round's read took; a new gap may have begun at its very end
  */
 record GapRule(
@@ -63,7 +63,9 @@ record GapRule(
   @Nullable Gap advanceGap(@Nullable Gap recorded, KeyState state, KeyFacts facts) {
     Gap previous = recorded == null ? null : recorded.resolveFingerprint(state);
     boolean isRepaired =
-        previous != null && previous.hasGroup() && repairRule.isRepaired(previous, state);
+        previous != null
+            && previous.hasGroup()
+            && repairRule.isRepaired(previous, state, isUnmatched);
     Gap gap = isRepaired ? null : previous;
     if (gap != null && gap.stage() == Stage.CONFIRMED) {
       return state.type() == KeyState.Type.INCORRECT
@@ -171,15 +173,17 @@ record GapRule(
     // A key that was written during an outage may have been correct for most of it.
     long maxStepNanos = policy.getMaxStepNanos();
     long stepNanos = facts.wasWritten() ? Math.min(elapsedNanos, maxStepNanos) : elapsedNanos;
+    long maxUnreadAgeNanos = Math.max(0, policy.gapTimeout().toNanos() - maxStepNanos);
+    if (mayBeRestored(gap, facts) && gap.hasRecordOf(state)) {
+      // The scan after a restart counts towards the deadline. Further reads must confirm the gap.
+      stepNanos = Math.max(stepNanos, Math.min(elapsedNanos, maxUnreadAgeNanos - gap.ageNanos()));
+    }
     if (mayHaveMovedForward(gap, state, facts)) {
       // A restart of the age would delay damage past its deadline. A key that keeps changing must
-      // not time out, unless a position that settles ends the doubt: see
-      // journal/hidden-versions.md.
+      // not time out until its position has settled: see journal/hidden-versions.md.
       long ageNanos =
           gap.ageNanos() + (settledPosition == Positions.NONE ? stepNanos : -maxStepNanos);
-      return updateGap(gap, state, stage, 0)
-          .withAge(
-              Math.clamp(ageNanos, 0, Math.max(0, policy.gapTimeout().toNanos() - maxStepNanos)));
+      return updateGap(gap, state, stage, 0).withAge(Math.clamp(ageNanos, 0, maxUnreadAgeNanos));
     }
     Gap aged = updateGap(gap, state, stage, stepNanos);
     boolean isSecondRead = !isProvisional && !mayBeRestored(gap, facts);

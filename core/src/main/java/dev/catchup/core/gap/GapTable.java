@@ -56,6 +56,7 @@ public final class GapTable {
   private long roundNumber;
 
   private long matchedFloor = Positions.NONE; // See TableScan.findMatchedFloor.
+  private @Nullable Long agedNanos; // The last read, or else the restoration.
   private @Nullable StoreRead lastRead;
   private @Nullable GapRule lastRule;
   private boolean hasResolvedInitialGaps;
@@ -235,7 +236,8 @@ public final class GapTable {
     long watermark = progress.getEvaluatedPosition();
     watermarks.recordWatermark(watermark, read.endNanos(), policy.gapTimeout());
     changeCount += stallTimer.recordProgress(progress, read, policy.gapTimeout()) ? 1 : 0;
-    long elapsedNanos = lastRead == null ? 0 : read.startNanos() - lastRead.startNanos();
+    long elapsedNanos = agedNanos == null ? 0 : Math.max(0, read.startNanos() - agedNanos);
+    agedNanos = read.startNanos();
     GapRule rule =
         new GapRule(
             policy,
@@ -325,7 +327,8 @@ public final class GapTable {
    * Makes a new table continue from {@code saved}. That supplies ages and group IDs only: no
    * restored gap is confirmed before two further reads.
    */
-  void restoreTable(SavedTable saved, long minRoundNumber) {
+  void restoreTable(SavedTable saved, long minRoundNumber, long nowNanos) {
+    agedNanos = nowNanos;
     roundNumber = Math.max(minRoundNumber, saved.roundNumber());
     coverage = saved.coverage();
     stallTimer = new StallTimer(saved.stall());

@@ -110,7 +110,7 @@ public final class TableKeeper {
       throws IOException {
     SavedTable saved = SavedTable.readTable(input);
     if (isReplacedBy(saved, nowNanos)) {
-      restoreTable(saved);
+      restoreTable(saved, nowNanos);
     }
     if (!table.hasResult()) {
       table.restoreGroups(groups, saved);
@@ -138,7 +138,7 @@ public final class TableKeeper {
           checksum == computeChecksum(bytes, bodyLength), "checksum", checksum);
       SavedTable saved = SavedTable.readTable(input);
       if (isThisStore && isReplacedBy(saved, nowNanos)) {
-        restoreTable(saved);
+        restoreTable(saved, nowNanos);
       } else {
         table.inheritAges(saved);
       }
@@ -164,9 +164,9 @@ public final class TableKeeper {
     return isNewer || origin == Origin.EMPTY || hasMoreKeys;
   }
 
-  private void restoreTable(SavedTable saved) {
+  private void restoreTable(SavedTable saved, long nowNanos) {
     GapTable restored = new GapTable(idSupplier.getAsLong(), binding, limits);
-    restored.restoreTable(saved, table.getRoundNumber());
+    restored.restoreTable(saved, table.getRoundNumber(), nowNanos);
     restored.restoreGroups(table.saveGroups(), table.saveTable());
     table.releaseLimits();
     table = restored;

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final int SEED_COUNT = 1_500;
@@ -31,7 +32,7 @@ class SimulationTest {
         7705175, 7707558, 7711325, 7717190, 7716090, 7719016, 101726, 102468, 4192, 18695, 20480,
         21019, 8001030, 8014280, 8003607, 813528, 9147727, 836589, 918266, 3003293, 9120550,
         11000398, 11013462, 11041654, 7711718, 11044030, 11055001, 12007470, 12071045, 12078328,
-        543761, 818188
+        12065306, 543761, 818188
       })
   void keepsEveryInvariantForEarlierFailures(long seed) {
     assertThat(Simulation.runSeed(seed, null).inferenceErrorCount()).isZero();
@@ -39,7 +40,8 @@ class SimulationTest {
 
   /** The copy's writes are those of an applier that has skipped entries: see K22's proof. */
   @ParameterizedTest
-  @ValueSource(longs = {227156, 547188, 755639, 769146, 9002630, 9034506, 11054062})
+  @ValueSource(
+      longs = {227156, 547188, 755639, 769146, 9002630, 9034506, 11054062, 12005480, 12098436})
   void countsAnInferredWatermarkThatIsAheadOfTheApplier(long seed) {
     assertThat(Simulation.runSeed(seed, null).inferenceErrorCount()).isOne();
   }
@@ -49,6 +51,12 @@ class SimulationTest {
   @ValueSource(longs = {10801, 717926, 763431, 913691, 947800, 5101031, 5116554, 12021139})
   void closesFindingsByTheirKeys(long seed) {
     assertThat(Simulation.runSeed(seed, null).inferenceErrorCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "core-r3-2", withExceptions = AssertionError.class)
+  void keepsUnmatchedFindingOfTrimmedKeyAfterTheFirstMatch() {
+    Simulation.runSeed(8101296, null);
   }
 
   @Test

@@ -62,6 +62,7 @@ public final class CopyAgentNode extends Node {
   private @Nullable Audit audit;
   private List<String> recentLabels = List.of("none");
   private boolean hasLostTable;
+  private long scanMillis;
 
   CopyAgentNode(int index, Cluster cluster, RandomGenerator random) {
     super("copy-" + index, cluster.scheduler, random);
@@ -76,6 +77,11 @@ public final class CopyAgentNode extends Node {
   /** Lets no narrowing take place in the next rounds, as when floods have used up its budget. */
   public void limitNextRounds(int roundCount) {
     roundDriver.limitNextRounds(roundCount);
+  }
+
+  /** Makes each later process take {@code millis} to read its store before the first round. */
+  public void setScanDuration(long millis) {
+    scanMillis = millis;
   }
 
   /** Ends the process after a final checkpoint. */
@@ -154,9 +160,13 @@ public final class CopyAgentNode extends Node {
     audit = null;
     hasLostTable |= disk.drainReplacement();
     loadConfiguration();
+    long readyMillis = scheduler.getMillis() + scanMillis;
     scheduleRepeatedly(
         Parameters.ROUND_INTERVAL_MILLIS,
-        () -> Optional.ofNullable(audit).ifPresent(this::auditStore));
+        () ->
+            Optional.ofNullable(audit)
+                .filter(_ -> scheduler.getMillis() >= readyMillis)
+                .ifPresent(this::auditStore));
     scheduleRepeatedly(CHECKPOINT_INTERVAL_MILLIS, this::writeCheckpoint);
   }
 
