@@ -3,7 +3,7 @@
 - IDs: user-gaps-1
 - Severity: A
 - Status: fixed
-- Test: TableMovesTest, FindingOwnershipTest.dropsItsGroupWithoutARepairWhenTheShardGetsAnotherTable
+- Test: TableNamesTest, TableMovesTest, FindingOwnershipTest.dropsItsGroupWithoutARepairWhenTheShardGetsAnotherTable
 
 Found by a model-run trial with 30 tables. After one table was removed from the `table` map, the findings of the later ones closed as `repaired`, and new ones opened without their notes.
 

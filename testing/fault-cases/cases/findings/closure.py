@@ -4,17 +4,17 @@ import shutil
 
 from harness.case_cluster import build_view, register_cluster_case
 from harness.log_applier import build_entries, register_log_case
-from harness.monitors import poll_until
+from harness.monitors import Cluster, poll_until
 from harness.nodes import DETECTION_SECONDS, register_case
 from harness.postgresql import audit_subscriber
 from harness.procedures import TopicCluster
 from harness.recorded_cluster import MONITORS
-from harness.stores import VerdictError, build_insert, send_request, sleep_seconds
+from harness.stores import VerdictError, build_insert, send_request, sleep_seconds, wait_until
 from steps.clusters import (HOT_KEY, MOVABLE_VIEWS, TWO_AGENT_VIEWS, add_note, assert_not_closed_as_repaired, describe_findings,
                             explain_key, get_auditing_agent, move_copies, move_view, restart_source, restart_source_agents)
 from steps.log_copies import TTL_PROJECTION, assert_no_finding_repaired, format_time, load_records
 from steps.postgresql import TENANT_ROWS, TENANT_SCHEMA, build_key_change, run_operator_command
-from steps.procedures import build_subscriber_cluster, build_topic_cluster, replicate_rows
+from steps.procedures import NOTE, ONE_MONITOR, build_subscriber_cluster, build_topic_cluster, replicate_rows
 
 
 @register_log_case(control={"repair_offset": None})
@@ -541,3 +541,38 @@ def check_projection_forgets_keys(cluster, changes_projection=True):
     if len(lines) < 3:
         raise VerdictError(description)
     return description
+
+
+@register_case(control={"names": ["audit_log", "orders", "items"]}, swapped_tables={"names": ["audit_log", "items", "orders"]})
+def check_renumbered_tables(case, names=("orders", "items")):
+    """user-gaps-1: a finding follows its table to another shard number with its note, and closes after its repair."""
+    cluster = Cluster(case, ONE_MONITOR)
+    for name in ("audit_log", "orders"):
+        table = f"CREATE TABLE {name} (id int PRIMARY KEY, title text)"
+        case.source.execute_sql(f"{table}; ALTER PUBLICATION items ADD TABLE {name}; INSERT INTO {name} VALUES (7, 'title')")
+        case.copy.execute_sql(f"{table}; ALTER PUBLICATION catchup ADD TABLE {name}; ALTER SUBSCRIPTION items REFRESH PUBLICATION")
+
+    def number_tables(table_names):
+        source = cluster.config["source"]
+        source["options"]["table"] = cluster.copy_entry["options"]["table"] = {str(shard): name for shard, name in enumerate(table_names)}
+        source["shards"] = len(table_names)
+        cluster.write_config()
+
+    def list_statuses():
+        return [verdict["status"] for verdict in cluster.call_api("m0", "status")[1].get("verdicts", ())]
+
+    number_tables(["audit_log", "orders", "items"])
+    cluster.start_nodes("m0", "agent")
+    wait_until("all tables are caught up", lambda: list_statuses() == ["CAUGHT_UP"] * 3)
+    case.copy.execute_sql("DELETE FROM items WHERE id = 7")
+    wait_until("a finding is open", lambda: cluster.get_notes("m0"))
+    cluster.add_note("m0", "f-1", NOTE)
+    number_tables(names)
+    expected_statuses = ["MISSING" if name == "items" else "CAUGHT_UP" for name in names]
+    if not poll_until(lambda: list_statuses() == expected_statuses, DETECTION_SECONDS):
+        raise VerdictError(f"expected {expected_statuses}, got {list_statuses()}")
+    sleep_seconds(5)
+    cluster.assert_notes({"f-1": [NOTE]}, "after the tables were numbered again")
+    case.copy.execute_sql(build_insert(7, 7))
+    if not poll_until(lambda: cluster.get_notes("m0") == {}, DETECTION_SECONDS):
+        raise VerdictError(f"{cluster.get_notes('m0')} are open after the repair")

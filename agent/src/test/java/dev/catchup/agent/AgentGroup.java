@@ -79,6 +79,8 @@ public class AgentGroup implements AutoCloseable {
   long hashSeed = 1;
   Projection projection;
 
+  static final String TABLE_NAME = "documents";
+
   /** The backups and findings that each call offers. */
   CollectRequest offers = CollectRequest.getDefaultInstance();
 
@@ -312,7 +314,7 @@ public class AgentGroup implements AutoCloseable {
             false,
             SourceConfig.Scope.COMPLETE,
             List.of(),
-            Map.of()),
+            Map.of(0, TABLE_NAME)),
         viewConfigs,
         Stream.concat(
                 sourceAgents.stream().map(name -> createAgent(name, List.of())),

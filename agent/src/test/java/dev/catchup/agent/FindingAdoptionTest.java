@@ -34,6 +34,7 @@ class FindingAdoptionTest extends LaggingCopyTestBase {
     GapGroup group = earlier.gaps().groups().getFirst();
     ViewShard viewShard = new ViewShard(VIEW, 0);
     FindingKeys keys = earlier.gaps().detailsByGroupId().get(group.id()).keys();
+    assertThat(keys.origin().table().name()).isEqualTo(AgentGroup.TABLE_NAME);
     Finding finding =
         new Finding(1, viewShard, earlier.progress().historyId(), earlier.round(), group, keys, 0);
     agents.offers =

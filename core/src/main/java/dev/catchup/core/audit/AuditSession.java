@@ -274,7 +274,7 @@ public final class AuditSession {
     }
     long capacity =
         getKeyLimit(current.snapshot()) - differingCount - narrowing.getCorrectionCount();
-    long recordBudget = Math.min(capacity + GapLimits.OVERFLOW_SAMPLE_SIZE, answer.recordBudget());
+    long recordBudget = Math.min(capacity + Narrowing.SWEEP_RECORD_COUNT, answer.recordBudget());
     return recordBudget > 0
         ? narrowing.createQuery(recordBudget)
         : evaluateRound(current, capacity <= 0);

@@ -1,8 +1,10 @@
 package dev.catchup.core.audit;
 
+import dev.catchup.core.audit.KeyReporter.SentState;
 import static dev.catchup.core.digest.Fingerprints.ABSENT;
 
 import dev.catchup.core.digest.BucketDigests;
+import dev.catchup.core.digest.RecordRange;
 import dev.catchup.core.digest.RecordVisitor;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.round.TableRequest;
@@ -39,6 +41,9 @@ final class CopyModel {
 
   /** A key above the cursor that ended the last verified prefix; it is not among the deviations. */
   private @Nullable Deviation unpassedKey;
+
+  /** Where the narrowing of the last round has stopped. */
+  private @Nullable RecordRange nextRange;
 
   private int peakDeviationCount;
   private long cursor;
@@ -120,6 +125,14 @@ final class CopyModel {
   /** Streams the keys that may have ended the prefix of {@link #findVerifiedPosition}. */
   Stream<Deviation> streamLateKeys() {
     return Stream.concat(deviations.values().stream(), Stream.ofNullable(unpassedKey));
+  }
+
+  @Nullable RecordRange getNextRange() {
+    return nextRange;
+  }
+
+  void setNextRange(@Nullable RecordRange range) {
+    nextRange = range;
   }
 
   /** Limits the deviations that moving the cursor creates. */
