@@ -268,7 +268,7 @@ class Cluster:
             copy = {"view": view, "connector": "postgresql", "options": build_options(settings["store"], table=self.get_table(view, "{shard}"))}
             if settings["watermark"]:
                 copy["watermark_source"] = {"connector": "postgresql", "options": build_options(
-                    settings["store"], query=f"SELECT shard, position FROM progress WHERE name = '{view}'")}
+                    settings["store"], query=f"SELECT shard, position FROM progress WHERE name = '{view}'", watermark_value="last_applied")}
             return copy
 
         def build_view(settings):

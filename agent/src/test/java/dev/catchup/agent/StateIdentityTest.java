@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.agent.checkpoint.StateIdentity;
 import dev.catchup.agent.checkpoint.StateIdentity.Scope;
+import dev.catchup.agent.migration.ReleasedBindings;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.ShardSet;
 import dev.catchup.projection.Projection;
@@ -91,6 +92,15 @@ class StateIdentityTest {
     assertThat(
             identifyState(agents.createConfig(), Scope.SOURCE_REPLICA).computeCompatibilityHash())
         .isEqualTo(-4458726048515451135L);
+  }
+
+  @Test
+  void opensTheGapFileOfAProjectionThatTheUpgradeHasRevised() {
+    StateIdentity revised = identifyState(agents.createConfig(), Scope.GAP_FILE);
+    StateIdentity released = revised.withSetting(StateIdentity.Setting.PROJECTION, "7");
+
+    assertThat(ReleasedBindings.listGapBindings(revised, 7))
+        .contains(ReleasedBindings.listGapBindings(released, 7).getLast());
   }
 
   private static Arguments createChange(String name, Consumer<AgentGroup> change, String scopes) {

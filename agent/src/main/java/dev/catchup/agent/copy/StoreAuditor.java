@@ -136,7 +136,8 @@ final class StoreAuditor implements AutoCloseable {
                 hasViewMatched::get,
                 new ReleasedOverwrites(checkpointDirectory, copy.view(), fingerprint))
             : null;
-    checkpoints = new StoreCheckpoints(checkpointDirectory, identity, shards, sharedCopy);
+    long legacyId = view.projection().computeLegacyFingerprint(cluster.hashSeed());
+    checkpoints = new StoreCheckpoints(checkpointDirectory, identity, legacyId, shards, sharedCopy);
     thread = new PeriodicThread("audit-" + copy.view(), this::auditStore, this::releaseResources);
 
     reader =

@@ -29,6 +29,7 @@ final class StoreCheckpoints {
   StoreCheckpoints(
       CheckpointDirectory directory,
       StateIdentity identity,
+      long legacyFingerprint,
       Map<Integer, AuditedShard> shards,
       @Nullable SharedCopy sharedCopy) {
     this.directory = directory;
@@ -40,7 +41,8 @@ final class StoreCheckpoints {
             shards);
     gaps =
         new GapCheckpoint(
-            directory.openFileByBinding("gaps", ReleasedBindings.listGapBindings(identity)),
+            directory.openFileByBinding(
+                "gaps", ReleasedBindings.listGapBindings(identity, legacyFingerprint)),
             shards);
   }
 

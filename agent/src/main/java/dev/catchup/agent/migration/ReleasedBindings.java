@@ -29,12 +29,21 @@ public final class ReleasedBindings {
         formatStore(copy) + copy.getSetting(Setting.HASH_REVISION));
   }
 
-  /** The second is that of 499bfd9b, and the third that of 73584b5f. */
-  public static List<String> listGapBindings(StateIdentity copy) {
-    return List.of(
-        copy.formatBinding(Scope.GAP_FILE),
-        copy.formatBinding(Scope.GAP_TABLE) + copy.getSetting(Setting.SHARDS),
-        formatStore(copy));
+  /**
+   * The second is that of 499bfd9b, and the others those of 73584b5f. Its file is the only place
+   * that has the keys of its findings, so it also applies if the upgrade has revised the
+   * projection.
+   *
+   * @param legacyFingerprint the projection's in 73584b5f
+   */
+  public static List<String> listGapBindings(StateIdentity copy, long legacyFingerprint) {
+    return Stream.of(
+            copy.formatBinding(Scope.GAP_FILE),
+            copy.formatBinding(Scope.GAP_TABLE) + copy.getSetting(Setting.SHARDS),
+            formatStore(copy),
+            formatStore(copy.withSetting(Setting.PROJECTION, Long.toString(legacyFingerprint))))
+        .distinct()
+        .toList();
   }
 
   private static String formatStore(StateIdentity copy) {

@@ -1,6 +1,5 @@
 package dev.catchup.core.audit;
 
-import dev.catchup.core.audit.KeyReporter.SentState;
 import static dev.catchup.core.digest.Fingerprints.ABSENT;
 
 import dev.catchup.core.digest.BucketDigests;
