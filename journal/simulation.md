@@ -155,3 +155,4 @@ Each change is model-made, and needs a review by a model that did not write it.
 | A confirmed key lacks the entry at its position | | Or that entry was undone and its content written again, all in a hole | The key is incorrect, and the [observations](hidden-versions.md#the-position-after-a-hole) equal those of a key that was not written |
 | The 8 s of a transient `UNKNOWN` count from the last other status | 11013462 | Also from the last `record_overdue` that a stall justifies | A failover during a stall had no allowance at all. Each unjustified stretch keeps its limit |
 | Every step forward restarts the 45 s after which a late key may be a finding | 7711718 | A return to a version that the gap had already reached does not | That is the rule of [stress-7](bugs/stress-7.md). The entry had been held below the watermark for 51 s, which is the first exception |
+| A key that lacks only compacted entries is never a finding | 13022295 | Unless a read had found it correct through one of them, and no read has shown a rewind since | Compaction excuses only a version that the copy is not known to have held. The record was lost, and the detection clock already demands that finding |

@@ -88,6 +88,7 @@ public final class CopyStore {
 
   public StoreRead readState() {
     SourceLog log = source.getLog();
+    oracle.recordRead();
     return new StoreRead(
         scheduler.getMillis(),
         List.of(rows),

@@ -26,6 +26,9 @@ public final class GapOracle {
 
     /** A fault, not lag, is the cause if the key is not correct through this position. */
     long damagedThrough = Positions.NONE;
+
+    /** The watermark of the last read that found the key correct, unless a later one was lower. */
+    long verifiedThrough = Positions.NONE;
   }
 
   private final Scheduler scheduler;
@@ -34,6 +37,7 @@ public final class GapOracle {
   private final boolean hasStoredWatermark;
   private final KeyState[] states;
   private final Set<LogEntry> compactedEntries = new HashSet<>();
+  private long lastReadWatermark = Positions.NONE;
 
   GapOracle(Scheduler scheduler, SourceStore source, CopyStore store, Parameters parameters) {
     this.scheduler = scheduler;
@@ -82,6 +86,19 @@ public final class GapOracle {
   /** Records that compaction kept {@code entry} from the applier, which is no fault of the copy. */
   void markCompacted(LogEntry entry) {
     compactedEntries.add(entry);
+  }
+
+  /** Records a read of the copy. Compaction excuses no version that a read has shown it to hold. */
+  void recordRead() {
+    long watermark = getJudgedThrough();
+    for (KeyState state : states) {
+      if (state.validUntil >= watermark) {
+        state.verifiedThrough = watermark;
+      } else if (watermark < lastReadWatermark) {
+        state.verifiedThrough = Positions.NONE;
+      }
+    }
+    lastReadWatermark = watermark;
   }
 
   BitSet listMissingKeys() {
@@ -142,6 +159,7 @@ public final class GapOracle {
   private boolean lacksOnlyCompactedEntries(int key) {
     long validUntil = states[key].validUntil;
     return validUntil != Positions.NONE
+        && validUntil >= states[key].verifiedThrough
         && source.getLog().listEntries(key).stream()
             .filter(entry -> validUntil < entry.position())
             .filter(entry -> entry.position() <= getJudgedThrough())
