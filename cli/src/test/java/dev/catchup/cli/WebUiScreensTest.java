@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
@@ -130,6 +132,25 @@ class WebUiScreensTest extends ClusterTestBase {
                 .get("notes")
                 .findValuesAsString("text"))
         .containsExactly("Repair started", "Repair paused", "Repair started", "Repair done");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CONTIGUOUS", "MAX_APPLIED"})
+  void marksAFindingThatOnlyTheTimeoutConfirmed(WatermarkMode mode) throws IOException {
+    cluster.watermarkMode = mode;
+    boolean isTimeoutExpected = mode == WatermarkMode.MAX_APPLIED;
+    if (isTimeoutExpected) {
+      cluster.gapTimeout = Duration.ofSeconds(3);
+    }
+    cluster.skipWrite(0, "skipped");
+    startAndOpenPage("#/findings");
+    browser.clickText("f-1");
+
+    assertThat(
+            List.of(
+                browser.waitForText("main", "OPEN", "First key"),
+                cluster.waitForOutput("Finding f-1", "findings", "show", "f-1").output()))
+        .allMatch(text -> text.contains("Only gap_timeout has confirmed it") == isTimeoutExpected);
   }
 
   @Test

@@ -511,7 +511,7 @@ components:
     FindingEntry:
       type: object
       allOf: [{$ref: '#/components/schemas/ViewShard'}, {$ref: '#/components/schemas/Finding'}]
-      required: [state, resolution, closed_at, grew_at, growing, acknowledgement, notes]
+      required: [state, resolution, closed_at, grew_at, growing, confirmed_by_timeout, acknowledgement, notes]
       properties:
         state: {type: string, enum: [open, closed]}
         resolution: {type: [string, 'null'], enum: [repaired, merged, unresolved, null]}
@@ -519,6 +519,7 @@ components:
         closed_at: {$ref: '#/components/schemas/Time'}
         grew_at: {$ref: '#/components/schemas/Time'}
         growing: {type: boolean, description: Whether record_count rose in the last 60 s}
+        confirmed_by_timeout: {type: boolean, description: Whether only gap_timeout has told its records from entries in flight}
         acknowledgement: {oneOf: [{$ref: '#/components/schemas/Acknowledgement'}, {type: 'null'}]}
         notes: {type: array, items: {$ref: '#/components/schemas/Note'}}
     FindingList:
