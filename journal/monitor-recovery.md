@@ -160,6 +160,10 @@ This gives a starting monitor one of three facts (`FindingLoss`), which decides 
 Before, a table without a key said `no_quorum` for good on a healthy monitor, and made every list of findings fail. The middle row is a trade-off: if the
 monitors' and the witnesses' disks were all set back, a lost finding is unlisted under the store's reason until the store returns. Every disk that
 could show the loss is then gone. `rebuilding` and `gap_unconfirmed`, which broke P4 in `auditor-disks.yaml`, stay behind `no_quorum`.
+The first version also took the first row for proof that no finding is unlisted. But `catchup run` keeps the monitor's and the witness's data in one directory. After its loss,
+`catchup_open_findings` was 0 and no alert fired in 39 of 60 samples, while the row was still absent. So that row now decides only the reason. Lists and counts wait
+for the first audit, and `catchup_incomplete_view_shards` keeps the alert.
+
 The fact is not replicated; a monitor that starts later falls back to the middle row.
 
 Two other designs were dropped before they were built. A replicated mark for a proven loss would have kept `no_quorum` on such a table for good.

@@ -262,6 +262,23 @@ tests:
         eval_time: 9m
         exp_samples: []
 
+  - name: a finding keeps alerting while a cluster that has lost every disk looks new
+    interval: 1m
+    input_series:
+      - {series: 'up{job="catchup", instance="a"}', values: 1x30}
+      - {series: 'catchup_quorum{job="catchup", instance="a"}', values: 1x30}
+      - {series: 'catchup_leader{job="catchup", instance="a"}', values: 1x30}
+      - {series: 'catchup_incident_view_shards{job="catchup", instance="a", status="MISSING", view="search", host="copy-0"}', values: 4 stale}
+      - {series: 'catchup_incomplete_view_shards{job="catchup", instance="a", view="search"}', values: _ 4x7 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="CatchupMissing"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+
   - name: the alerts about nodes outlast a monitor, and end with the nodes
     interval: 1m
     input_series:

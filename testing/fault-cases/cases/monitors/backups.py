@@ -118,7 +118,9 @@ def check_rebuild_reports_no_findings(cluster, loses_disks=True):
         if loses_disks:
             shutil.rmtree(cluster.get_data_directory(name))
         cluster.start_process(name)
-    cluster.wait_until("a monitor has a quorum", lambda: cluster.query_api("findings?partial=true"))
+    # Empty monitors wait for the copy agent.
+    cluster.wait_until("a monitor has a quorum, or waits for one", lambda: cluster.query_api("findings?partial=true")
+                       or "copy agents copy-0" in str(cluster.send_request(MONITORS[0], "/readyz")[1]))
     cluster.sleep_seconds(3)
     gauges = [line for line in cluster.query_api("/metrics") if line.startswith(("catchup_open_findings", "catchup_incorrect_records"))]
     code, reply = cluster.send_request(MONITORS[0], "status?has_findings=true")
@@ -142,7 +144,8 @@ def check_backup_during_rebuild(case, loses_disk=True):
     if loses_disk:
         cluster.delete_data_directory("m0")
     cluster.start_nodes("m0")
-    wait_until("m0 is ready", lambda: cluster.is_ready("m0"))
+    wait_until("m0 is ready, or waits for the agent",
+               lambda: cluster.is_ready("m0") or "copy agents agent" in str(cluster.call_api("m0", "/readyz")[1]))
     list_code = run_cluster_client(cluster, "findings", "list").returncode
     backup_code = run_cluster_client(cluster, "backup", "--output", "findings.json").returncode  # A refusal is legitimate.
     cluster.stop_nodes("m0")

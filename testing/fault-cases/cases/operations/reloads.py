@@ -295,6 +295,7 @@ def check_monitor_without_variable(case, option="table"):
     cluster.copy_entry["options"][option] = "${env:COPY_SCHEMA}.items_{shard}"
     cluster.write_config()
     case.run_cli("check-config", "--config", "catchup.yaml", COPY_SCHEMA="public").check_returncode()
+    cluster.start_nodes("agent", COPY_SCHEMA="public")
     cluster.start_nodes("m0")
     wait_until("m0 is ready or exits", lambda: cluster.is_ready("m0") or cluster.has_exited("m0"))
     if cluster.has_exited("m0"):
@@ -331,6 +332,7 @@ def check_reload_after_chmod(case, initial_mode=0o000):
     case.directory.parent.chmod(0o755)  # As root, the harness gives both directories to PostgreSQL's user.
     os.chown(case.directory, os.geteuid(), -1)
     prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+    cluster.start_nodes("agent")
     case.start_process("m0", *prefix, CURRENT_LAUNCHER, "monitor", "--config", "catchup.yaml", env=case.build_environment())
     wait_until("m0 is ready", lambda: cluster.is_ready("m0"))
     cluster.config["views"]["new"] = {}

@@ -71,7 +71,7 @@ class RecoveryTest extends ClusterFixture {
   }
 
   @Test
-  void newClusterSaysThatItsAgentHasNotReported() throws Exception {
+  void newClusterNamesTheCauseButStatesNoCountBeforeItsFirstAudit() throws Exception {
     cluster = new TestCluster(directory, 1, SHARD_COUNT);
     cluster.getAgent().setReporting(false);
 
@@ -79,7 +79,11 @@ class RecoveryTest extends ClusterFixture {
 
     waitForQuorum(0);
     assertThat(cluster.getVerdict(0, 0).get("reason").asString()).isEqualTo("never_reported");
-    assertThat(cluster.get(0, "/api/v1/findings").statusCode()).isEqualTo(200);
+    // A loss of every disk looks the same, and must resolve no alert.
+    assertThat(cluster.get(0, "/api/v1/findings").statusCode()).isEqualTo(503);
+    assertThat(cluster.getText(0, "/metrics").body())
+        .contains("catchup_incomplete_view_shards{view=\"search\"} 4")
+        .doesNotContain("catchup_open_findings{");
   }
 
   /** Monitor 2 lags with an intact disk, and the witness has restarted. */

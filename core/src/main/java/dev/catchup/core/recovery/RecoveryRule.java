@@ -126,7 +126,7 @@ public final class RecoveryRule {
   /** Meaningful once there is a floor. */
   public FindingLoss classifyLoss() {
     if (areAllLogsEmpty() && witnessed.equals(WitnessRecord.NONE)) {
-      return FindingLoss.IMPOSSIBLE;
+      return FindingLoss.NO_TRACE;
     }
     return isLossSuspected() && isBehindWitnesses() && witnessed.lastFindingId() > 0
         ? FindingLoss.WITNESSED

@@ -69,9 +69,9 @@ final class RebuildTable {
   }
 
   /**
-   * Returns whether the verdict must be no_quorum for the findings that it may lack. A store's
-   * problem can prevent the audit for good, so it is the reason instead, unless findings are known
-   * to be lost. A mismatch always is, because only an operator can end it.
+   * Returns whether findings of {@code viewShard} may be unlisted. A store's problem can prevent
+   * the audit for good, so it is the reason instead, unless findings are known to be lost. A
+   * mismatch always is, because only an operator can end it.
    *
    * @param storeReason the problem of a store that the owner reports
    */
@@ -81,20 +81,25 @@ final class RebuildTable {
     if (!isPending(viewShard) || assignment.owner().equals(Assignment.NO_OWNER)) {
       return false;
     }
-    if (loss == FindingLoss.IMPOSSIBLE && lossPosition.equals(LogPosition.EMPTY)) {
-      return false;
-    }
     return storeReason == null
         || (loss == FindingLoss.WITNESSED && storeReason != Reason.CONFIGURATION_MISMATCH);
   }
 
   /**
-   * Returns the failure of a view-shard that may lack findings.
+   * Returns the failure of a view-shard that may lack findings. It is no_quorum unless no node
+   * knows of an earlier cluster.
    *
    * @param cause the failure that its verdict would have otherwise
    * @param emptySinceNanos dates the failure while the inventory is empty
    */
-  Failure createFailure(@Nullable Failure cause, long emptySinceNanos) {
+  Failure createFailure(@Nullable Failure cause, FindingLoss loss, long emptySinceNanos) {
+    long sinceNanos = inventory.getAssignments().isEmpty() ? emptySinceNanos : startNanos;
+    if (loss == FindingLoss.NO_TRACE && lossPosition.equals(LogPosition.EMPTY)) {
+      return cause != null
+          ? cause
+          : new Failure(
+              new Problem(Reason.REBUILDING, "the first audit is not complete"), sinceNanos);
+    }
     String detail =
         "findings may be unlisted until an audit completes, because the monitors started with an"
             + " empty or possibly old log";
@@ -107,9 +112,7 @@ final class RebuildTable {
               + "; "
               + detail;
     }
-    return new Failure(
-        new Problem(Reason.NO_QUORUM, detail),
-        inventory.getAssignments().isEmpty() ? emptySinceNanos : startNanos);
+    return new Failure(new Problem(Reason.NO_QUORUM, detail), sinceNanos);
   }
 
   List<ViewShard> listPendingViewShards() {

@@ -97,7 +97,7 @@ final class VerdictEvaluator {
             recovery.getFindingLoss(),
             evidenceTable.findStoreReason(viewShard, assignment))) {
       status = Status.UNKNOWN;
-      failure = rebuildTable.createFailure(failure, expectedSinceNanos);
+      failure = rebuildTable.createFailure(failure, recovery.getFindingLoss(), expectedSinceNanos);
       evidenceFailure = failure;
     }
     return new Verdict(

@@ -192,7 +192,7 @@ class RecoveryRuleTest {
     assertThat(decideFloor(replicas, stored, none)).isInstanceOf(RecoveryRule.Undecided.class);
     assertThat(decideFloor(replicas, none, none)).isInstanceOf(RecoveryFloor.class);
     assertThat(new RecoveryRule(replicas, List.of(none, none), 3).classifyLoss())
-        .isEqualTo(FindingLoss.IMPOSSIBLE);
+        .isEqualTo(FindingLoss.NO_TRACE);
   }
 
   @Test

@@ -51,7 +51,7 @@ class RebuildTest {
 
   @ParameterizedTest
   @CsvSource({
-    "IMPOSSIBLE, REBUILDING,             REBUILDING",
+    "NO_TRACE, REBUILDING,             REBUILDING",
     "POSSIBLE,   REBUILDING,             NO_QUORUM",
     "POSSIBLE,   SOURCE_UNREACHABLE,     SOURCE_UNREACHABLE",
     "POSSIBLE,   COPY_UNREADABLE,        COPY_UNREADABLE",
@@ -69,13 +69,13 @@ class RebuildTest {
 
     assertThat(monitor.getVerdict().problem().reason()).isEqualTo(expectedReason);
     assertThat(monitor.state.listIncompleteViewShards())
-        .hasSize(expectedReason == Reason.NO_QUORUM ? 1 : 0);
+        .hasSize(expectedReason.concernsStore() ? 0 : 1);
   }
 
   @Test
   void withholdsAfterALossThatAnotherMonitorOfANewClusterRecorded() {
     MonitorFixture monitor = new MonitorFixture();
-    monitor.state.setFindingLoss(FindingLoss.IMPOSSIBLE);
+    monitor.state.setFindingLoss(FindingLoss.NO_TRACE);
 
     monitor.state.suspectLoss(LOG_END);
     monitor.commitBatches();

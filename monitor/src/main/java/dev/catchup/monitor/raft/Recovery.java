@@ -85,7 +85,7 @@ final class Recovery {
 
   /** The only monitor of a new cluster lacks neither a majority nor a finding. */
   private boolean isFirstStart() {
-    return findingLoss == FindingLoss.IMPOSSIBLE
+    return findingLoss == FindingLoss.NO_TRACE
         && replica.getMembership().listNames().size() == 1
         && replica.getAppliedPosition().index() < 1;
   }

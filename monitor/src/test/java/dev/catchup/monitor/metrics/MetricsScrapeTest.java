@@ -16,6 +16,7 @@ import dev.catchup.monitor.TestVerdicts;
 import dev.catchup.monitor.nodes.ClusterHealth;
 import dev.catchup.monitor.summary.IncidentGrouper;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +85,7 @@ class MetricsScrapeTest {
     byte[] text =
         new MetricsScrape(
                 verdicts,
+                Set.of(),
                 IncidentGrouper.groupVerdicts(verdicts, 0, _ -> 0),
                 new ClusterHealth(List.of(), 0, 0),
                 hasQuorum,
