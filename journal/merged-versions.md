@@ -42,6 +42,18 @@ These figures are calculated, for 300 partitions of 30,000 writes/s and 2M keys 
 One agent must read every row of such a copy anyway, which costs more per write than the key's ID. Source agents keep their own shards, rounds and digests.
 So do compaction, TTL, inference, open transactions, DDL and `explain`, which a second evaluator would have had to repeat.
 
+A read of 100,000 written keys took this CPU time per key, in three runs of the tests' harness. That includes the source's side and
+protobuf objects, but no network. The machine was busy, and the JVM had no optimizing JIT.
+
+| Keys | 3 shards | 300 shards |
+|---|---|---|
+| New | 1.5 to 2.9 µs | 2.3 to 3.0 µs |
+| Rewritten in their shard | 1.2 to 1.6 µs | 1.7 to 2.2 µs |
+| Moved to another shard | 8.5 to 11.2 µs | 10.9 to 11.1 µs |
+
+So the number of shards hardly matters. One thread reads and merges a store, which limits it to some 500,000 writes/s, or 90,000 of moved keys.
+Beyond that, the records must name their shards, so that several agents can share the copy.
+
 ## Design
 
 Each round still compares one shard. `OrderedMerge` derives its input from the merged list: the shard of the last due version gets the record, and
@@ -51,7 +63,7 @@ the others get their own superseded versions. Three things need more than a fing
 - **`FOREIGN`** stands for another shard's older version. It makes a skipped move `stale`, which was `absent` or `corrupt`.
 - **`UNORDERED`** makes one key undecidable. The whole shard used to be a `configuration_mismatch`.
 
-A gap can change its shard. The old finding then stays, with its notes, until the merge shows the record correct, and the new shard opens its own.
+A gap can change its shard. The old finding then stays until the merge shows the record correct. The new shard opens its own, which gets the notes.
 That costs one round per repair.
 
 **Commit orders are one more projection.** So the index, the history, checkpoints, transfers and the backfill of released checkpoints needed no new
@@ -66,11 +78,21 @@ The released file of overwritten versions is still read, because a trimmed log c
 ## What went wrong
 
 `SharedCopyOracleTest` runs both agents' code against an oracle, for topics and tables, with and without a watermark.
+The final code passes 3,000 seeds of each of the four (`-Dmoves.seeds=3000`); CI runs 100, and those that have failed.
 
 - A round without a stored watermark takes a record that it was given and then lacks for a lost one. If a value repeats in two shards, the
   input went from that value to absent although the copy had removed nothing (1 of 100 seeds). Such a shard now gets `FOREIGN`.
 - A key that was merged while one of its shards was unavailable could end with that shard alone, and was never merged again (1 of 200).
   The end of an outage now merges every key.
+- Tables were not merged again when a watermark passed an entry, since they have no limit for the verified position. A skipped delete of
+  content that another table's pending insert repeats was then a false gap (8 of 1,500).
+- Without a watermark, a delete in one shard and an insert of the same content in another were verified at once. The copy then applied the delete
+  and stalled, and once that delete had expired, the absence was a loss (2 of 1,500). It was first stated as a limit. Crediting no match behind
+  a pending delete was rejected, because an idle copy that applies both within one read would stay `UNKNOWN`. The gap now remembers that it was
+  explained, as it does for a version that the history has dropped.
+- During another shard's outage that gap was withdrawn like any other, so it remembered nothing (1 of 3,000). Two more of those seeds were
+  the test's: it trimmed a shard that had no rounds, and it took a finding that closes one round after its repair for an unrepaired one.
+- Notes were at first not copied to the finding of a key's new shard, since the old finding stays open. The fault case `finding-of-moved-row` failed.
 - One test with 300,000 keys took 261 s. Keys went from one hash table to the next in slot order, and formed one cluster while it grew. With
   the halves of the IDs swapped in the middle table, its whole class takes 9 s.
 - The oracle first required that no shard verifies a superseded entry while the key has a gap. That would make each former partition of a
@@ -81,6 +103,5 @@ The lead of a false `unexpected` after a coalesced write and delete named code t
 ## Limits
 
 - Without a watermark, a removal that a known delete in another shard explains is `record_overdue`, as it is within one shard.
-- Without a watermark, a copy that stalls between the two halves of a move between tables, for longer than `history_retention`, has lost the row.
 - A record that no shard knows is reported by the lowest shard, unless another has a finding for it or a trimmed log.
 - K24 and K25 each have a remainder, which their entries state.

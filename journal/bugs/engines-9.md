@@ -2,7 +2,7 @@
 
 - IDs: engines-9
 - Status: fixed
-- Test: DebeziumTopicTest.completesPlaceholderFromAnotherPartition, DebeziumTopicTest.takesNoValueFromAnotherPartitionIfOwnOneWasTrimmed, PlacementTest.showsOnlyUnexplainedRecordToLaterUndecodableVersion
+- Test: DebeziumTopicTest.completesPlaceholderFromAnotherPartition, DebeziumTopicTest.takesNoValueFromAnotherPartitionIfOwnOneWasTrimmed, OrderedMergeTest.givesOnlyUnexplainedRecordToLaterUndecodableVersion
 
 A model-run test found it. A key's first event in an added partition left a large column unchanged, and the old shard was `MISSING`.
 

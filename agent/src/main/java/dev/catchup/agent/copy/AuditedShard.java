@@ -412,7 +412,7 @@ public final class AuditedShard {
     if (!remaining.equals(evaluation)) {
       session.endSession(); // The source agent would not repeat the withdrawn states.
     }
-    return result;
+    return result.map(merged::addNotes);
   }
 
   /** Ends the round by dating the last result anew. */

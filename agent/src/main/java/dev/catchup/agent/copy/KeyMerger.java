@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import dev.catchup.agent.migration.ReleasedOverwrites;
-import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.merge.KeyVersions;
 import dev.catchup.core.merge.OrderedMerge;
 import dev.catchup.core.merge.ShardInput;
@@ -123,11 +122,8 @@ final class KeyMerger {
       }
     }
     directory.finishKey(key, List.copyOf(numbers));
-    // No key is listed when a transaction aborts, or when a delete that explains an absence
-    // expires.
-    if (versionsByShard.values().stream().anyMatch(KeyVersions::hasPendingEntry)
-        || (directory.getFingerprint(key) == ABSENT
-            && inputs.stream().anyMatch(input -> input.fingerprint() == Fingerprints.FOREIGN))) {
+    // No key is listed when a transaction aborts.
+    if (versionsByShard.values().stream().anyMatch(KeyVersions::hasPendingEntry)) {
       directory.markDirty(key);
     }
   }
@@ -197,7 +193,7 @@ final class KeyMerger {
             .ifPresent(removed -> shard.putFingerprint(key, removed, true));
       }
       shard.putFingerprint(key, input.fingerprint(), wasWritten && isRecord);
-      unappliedKeys.setLimit(input.shard(), key, input.maxVerifiedPosition());
+      unappliedKeys.setLimit(input.shard(), key, input.appliedThrough());
     }
     // The key may have moved to an unavailable shard, unless the copy holds its only shard's
     // record.

@@ -7,6 +7,7 @@ import dev.catchup.agent.copy.ReportCollection.RenewalKey;
 import dev.catchup.agent.support.Environment;
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
+import dev.catchup.core.finding.Annotation;
 import dev.catchup.core.finding.FindingOffer;
 import dev.catchup.core.finding.GroupDetails;
 import dev.catchup.core.gap.GapTable;
@@ -204,6 +205,13 @@ public final class ShardOutcome {
       keys.forEach(key -> keeper.getTable().recordSearch(key, names.get(key)));
       nameKeysOfResult(keeper.getTable());
     }
+  }
+
+  /** Returns the notes of a group's finding, as of the last result. */
+  synchronized List<Annotation.Note> listNotes(long groupId) {
+    GroupDetails details =
+        latest == null ? null : latest.result.gaps().detailsByGroupId().get(groupId);
+    return details == null || details.metadata() == null ? List.of() : details.metadata().notes();
   }
 
   synchronized long getVerifiedPosition() {

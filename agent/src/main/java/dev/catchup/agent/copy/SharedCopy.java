@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import dev.catchup.agent.copy.feed.CopyFeed;
 import dev.catchup.agent.migration.ReleasedOverwrites;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.round.KeyState;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.KeysRequest;
 import dev.catchup.spi.KeyId;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Reads a store whose records do not name their shards, and derives each shard's index from those
@@ -126,17 +128,27 @@ final class SharedCopy {
     }
   }
 
+  private Predicate<KeyState> createDependencyCheck(AuditedShard shard) {
+    boolean isInferred = shard.getStoredWatermark() == Positions.NONE;
+    if (isInferred && !shard.isInferenceClaimed()) {
+      return state -> !state.hasTrait(KeyState.Trait.OLDER_VERSION); // That is only overdue.
+    }
+    // Below a stored watermark, no table explains the absence of another's row.
+    return isInferred || feed.isOrdered() ? _ -> true : state -> !state.isAbsent();
+  }
+
   private void publishResults(RepairCandidates candidates) {
     Problem outage = feed.getProblems().values().stream().findFirst().orElse(null);
     shards.forEach(
         (number, shard) -> {
           shard.setMergeResult(
               new MergeResult(
-                  unappliedKeys.findMinLimit(number),
+                  feed.isOrdered() ? unappliedKeys.findMinLimit(number) : Positions.MAX,
                   feed.getListedPosition(number),
                   candidates.listRepairedKeys(number),
+                  candidates.listInheritedNotes(number),
                   outage,
-                  feed.isOrdered() || shard.getStoredWatermark() == Positions.NONE));
+                  createDependencyCheck(shard)));
           Problem problem = feed.getProblems().get(number);
           if (problem != null) {
             shard.skipNextRoundIfReadable(problem);

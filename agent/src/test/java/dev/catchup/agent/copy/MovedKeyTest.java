@@ -8,11 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.agent.copy.SharedCopyAudit.Kind;
 import dev.catchup.core.explain.RecordState;
+import dev.catchup.core.finding.Annotation;
+import dev.catchup.core.finding.FindingMetadata;
+import dev.catchup.core.finding.FindingOffer;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.Reason;
 import dev.catchup.spi.KeyId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -205,6 +210,43 @@ class MovedKeyTest {
     assertFindingLastsUntilDelete(0, groupId);
   }
 
+  /** The bug stores-8. */
+  @ParameterizedTest
+  @EnumSource(names = {"TOPIC", "TABLES"})
+  void passesNotesToFindingOfShardThatAbsentRecordMovesTo(Kind kind) throws IOException {
+    replaceAudit(kind);
+    audit.skipEntry(0, 1);
+    long groupId = waitForFinding(0);
+    List<Annotation.Note> notes = List.of(new Annotation.Note(1, "author", "text"));
+    offerFinding(0, groupId, notes);
+    audit.watermarks.set(0, audit.appendEntry(0, KEY, DELETED));
+    audit.skipEntry(1, 1);
+    assertThat(audit.describeGaps(KEY)).containsExactly("0 confirmed absent", "1 confirmed absent");
+    long newGroupId = audit.findGaps(KEY).get(1).id();
+    offerFinding(1, newGroupId, List.of());
+    audit.runAudit(2);
+    assertThat(audit.getOutcome(1).listNotes(newGroupId)).isEqualTo(notes);
+  }
+
+  /**
+   * Both partitions have had the value, so the second was verified before the delete was applied.
+   */
+  @Test
+  void confirmsNoPendingInsertOnceDeleteBeforeItHasExpiredWithoutWatermark() throws IOException {
+    replaceAudit(Kind.TOPIC_WITHOUT_WATERMARK);
+    audit.replicateEntry(0, 1);
+    long deletePosition = audit.appendEntry(0, KEY, DELETED);
+    audit.appendEntry(1, KEY, 1);
+    audit.runAudit(4);
+    audit.watermarks.set(0, deletePosition);
+    audit.storeValue(KEY, DELETED);
+    audit.runAudit(4);
+    audit.trimHistories();
+    audit.restartCopyAgent();
+    audit.runAudit(120);
+    assertThat(audit.describeGaps(KEY)).containsExactly("1 overdue absent");
+  }
+
   /** The bug stress-5. */
   @ParameterizedTest
   @EnumSource(names = {"TOPIC", "TABLES"})
@@ -386,6 +428,15 @@ class MovedKeyTest {
     audit.runAudit(3);
     assertIntact();
     assertThat(audit.source.lookupCount).isZero();
+  }
+
+  private void offerFinding(int shard, long groupId, List<Annotation.Note> notes) {
+    audit
+        .getOutcome(shard)
+        .acceptOffer(
+            new FindingOffer(
+                List.of(), 0, Map.of(groupId, new FindingMetadata(shard + 1L, 0, notes)), 1),
+            _ -> KEY);
   }
 
   private void replaceAudit(Kind kind) throws IOException {

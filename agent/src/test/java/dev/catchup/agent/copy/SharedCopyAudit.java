@@ -181,9 +181,11 @@ final class SharedCopyAudit extends SourceAgentClient implements CopyReader, Env
     return storedValues.getOrDefault(key, DELETED);
   }
 
-  /** Drops every history through its watermark. */
+  /** Drops the histories through their watermarks. A shard without rounds keeps what it needed. */
   void trimHistories() {
-    shards.keySet().forEach(shard -> source.trimHistory(shard, watermarks.get(shard)));
+    shards.keySet().stream()
+        .filter(shard -> !source.unavailableShards.contains(shard))
+        .forEach(shard -> source.trimHistory(shard, watermarks.get(shard)));
   }
 
   void runAudit(int roundCount) throws IOException {

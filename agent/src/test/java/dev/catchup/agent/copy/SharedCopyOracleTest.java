@@ -39,7 +39,10 @@ class SharedCopyOracleTest {
     List<String> failures = new ArrayList<>();
     int seedCount = Integer.getInteger("moves.seeds", 100);
     for (int seed :
-        IntStream.concat(IntStream.range(0, seedCount), IntStream.of(108, 112, 145)).toArray()) {
+        IntStream.concat(
+                IntStream.range(0, seedCount),
+                IntStream.of(108, 112, 145, 213, 295, 381, 408, 426, 561, 624, 659, 1405))
+            .toArray()) {
       try (SharedCopyAudit audit = new SharedCopyAudit(directory, kind, 2)) {
         Run run = new Run(audit, kind, new SplittableRandom(seed));
         try {
@@ -112,7 +115,8 @@ class SharedCopyOracleTest {
             .findFirst()
             .ifPresent(entry -> applyEntry(entry, choice == 27 && hasWatermark));
       } else if (choice < 31) {
-        trimHistories();
+        steps.add("trim");
+        audit.trimHistories();
       } else if (choice == 31 && hasWatermark) {
         damageKey(key);
       } else if (choice == 32 && hasWatermark) {
@@ -123,21 +127,6 @@ class SharedCopyOracleTest {
       } else {
         failNode(choice, shard);
       }
-    }
-
-    /**
-     * Once a table has forgotten the delete of a move, a copy without a watermark that stalls
-     * before the insert looks like one that has lost the row.
-     */
-    private void trimHistories() {
-      if (kind == Kind.TABLES_WITHOUT_WATERMARK) {
-        entries.stream()
-            .filter(entry -> !isClaimed(entry))
-            .toList()
-            .forEach(entry -> applyEntry(entry, false));
-      }
-      steps.add("trim");
-      audit.trimHistories();
     }
 
     private void failNode(int choice, int shard) throws IOException {
@@ -259,7 +248,9 @@ class SharedCopyOracleTest {
                   .as("finding closed without a repair: " + state)
                   .isTrue());
       gaps.forEach(
-          (shard, gap) -> findings.compute(shard, (_, _) -> gap.isConfirmed() ? gap.id() : null));
+          (shard, gap) ->
+              findings.compute(
+                  shard, (_, _) -> gap.isConfirmed() && !isCorrect(key) ? gap.id() : null));
       if (isAvailable && round > 0) {
         checkVerifiedPositions(key, !gaps.isEmpty(), state);
       }

@@ -180,7 +180,7 @@ record KeyEvaluator(
             && !key.isWrittenVersion
             && source.getHistoryFloor() <= Math.max(watermark, heldPosition);
     long heldThrough = wasRemoved ? Math.max(heldPosition, key.validUntil + 1) : heldPosition;
-    if (isNotInserted) {
+    if (isNotInserted || key.heldFingerprint == Fingerprints.FOREIGN) {
       return Math.clamp(heldThrough, watermark, context.head());
     }
     return mayHoldUnknownVersion(key) ? watermark : minThreshold;

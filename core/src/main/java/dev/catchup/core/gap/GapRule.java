@@ -205,6 +205,9 @@ record GapRule(
     // Another source agent may know less about the same record.
     long validUntil =
         isSameRecord ? Math.max(gap.validUntil(), state.validUntil()) : state.validUntil();
+    // An absence stays explained once another shard has forgotten the delete that explained it.
+    boolean isSameVersion =
+        isSameRecord || (gap.fingerprint() == Fingerprints.FOREIGN && state.isAbsent());
     // After a rewind, the versions that the key had reached are no longer due.
     boolean isPeakDue = gap.peakValidUntil() < state.position();
     return new Gap(
@@ -216,7 +219,7 @@ record GapRule(
         isPeakDue ? Math.max(gap.peakValidUntil(), validUntil) : validUntil,
         state.held().fingerprint(),
         state.held().position(),
-        isKnownVersion(state) || (isSameRecord && gap.isOlderVersion()),
+        isKnownVersion(state) || (isSameVersion && gap.isOlderVersion()),
         isUnmatched && (gap.isUnmatched() || !gap.hasGroup()),
         gap.ageNanos() + stepNanos,
         gap.groupId());

@@ -177,13 +177,7 @@ public final class OrderedMerge {
   }
 
   private long findLimit(ShardKey key) {
-    Version reached = findReachedVersion(key);
-    if (reached != null) {
-      return reached.validUntil();
-    }
-    return key.getVersions().isEmpty()
-        ? Positions.MAX
-        : key.getVersions().getFirst().position() - 1;
+    return key.findValidUntil(findReachedVersion(key));
   }
 
   private Stream<Entry> streamCandidates() {

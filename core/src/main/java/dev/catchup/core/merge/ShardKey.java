@@ -41,6 +41,14 @@ public record ShardKey(
         .subList(due == null ? 0 : getVersions().indexOf(due), getVersions().size());
   }
 
+  /** Returns the position before the entry after {@code version}; null precedes every version. */
+  long findValidUntil(@Nullable Version version) {
+    if (version != null) {
+      return version.validUntil();
+    }
+    return getVersions().isEmpty() ? Positions.MAX : getVersions().getFirst().position() - 1;
+  }
+
   boolean hasMatch() {
     return getVersions().stream().anyMatch(Version::isMatch);
   }

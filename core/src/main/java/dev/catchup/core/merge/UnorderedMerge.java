@@ -4,7 +4,6 @@ import static dev.catchup.core.digest.Fingerprints.ABSENT;
 
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.merge.KeyVersions.Version;
-import dev.catchup.spi.Positions;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
@@ -28,11 +27,12 @@ public final class UnorderedMerge {
     return keys.stream()
         .map(
             key -> {
+              long dueUntil = key.findValidUntil(key.findDueVersion());
               if (recordShards.contains(key.shard())) {
-                return new ShardInput(key.shard(), key.storedFingerprint(), Positions.MAX, true);
+                return new ShardInput(key.shard(), key.storedFingerprint(), dueUntil, true);
               }
               return new ShardInput(
-                  key.shard(), selectOtherInput(key, keys, isStored), Positions.MAX, isCorrect);
+                  key.shard(), selectOtherInput(key, keys, isStored), dueUntil, isCorrect);
             })
         .toList();
   }
