@@ -3,7 +3,7 @@
 - IDs: kafka-r3-4
 - Severity: A
 - Status: fixed
-- Test: KafkaPipelineTest.truncatesOnlyNamedTableOfRoutedTopic, DebeziumTopicTest.truncatesOnlyRowsOfNamedTable, DebeziumTopicTest.appliesTruncationsOfTwoTablesWithOneLsn, DebeziumTopicTest.statesTrimmedLogIfRowsOfTruncatedTableAreUnknown
+- Test: DebeziumPipelineTest.namesOnlyRowsOfTruncatedPartitionOfRoutedTable, KafkaPipelineTest.truncatesOnlyNamedTableOfRoutedTopic, DebeziumTopicTest.truncatesOnlyRowsOfNamedTable, DebeziumTopicTest.appliesTruncationsOfTwoTablesWithOneLsn, DebeziumTopicTest.statesTrimmedLogIfRowsOfTruncatedTableAreUnknown
 
 From a public report. Two partitions of a table share a topic, and one is truncated. A correct copy was `MISSING`, and an emptied one `CAUGHT_UP`. `kafka-log` had the same error.
 

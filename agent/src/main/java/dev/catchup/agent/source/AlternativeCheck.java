@@ -75,7 +75,7 @@ final class AlternativeCheck {
 
   /**
    * Returns a replacement for {@code evaluation} if its keys, or recent ones of the view, show
-   * another form. A corrupt key is then undecidable until it is known to have no such form.
+   * another form. An unexplained key is then undecidable until it is known to have no such form.
    */
   Optional<SourceMessage> reviseEvaluation(
       int shardNumber,
@@ -83,13 +83,13 @@ final class AlternativeCheck {
       Evaluation evaluation,
       Supplier<List<FieldStorage>> fields) {
     KeyReport keys = evaluation.keys();
-    List<KeyState> corruptStates =
-        keys.states().stream().filter(AlternativeCheck::isCorrupt).toList();
+    List<KeyState> unexplainedStates =
+        keys.states().stream().filter(AlternativeCheck::isUnexplained).toList();
     Problem found =
-        corruptStates.isEmpty()
+        unexplainedStates.isEmpty()
             ? null
-            : findProblem(new Target(shardNumber, shard, fields.get()), corruptStates);
-    if (found == null || corruptStates.stream().noneMatch(this::mayHaveOtherForm)) {
+            : findProblem(new Target(shardNumber, shard, fields.get()), unexplainedStates);
+    if (found == null || unexplainedStates.stream().noneMatch(this::mayHaveOtherForm)) {
       return Optional.empty();
     }
     return Optional.of(UndecidableKeys.markKeys(evaluation, this::mayHaveOtherForm, found));
@@ -144,11 +144,16 @@ final class AlternativeCheck {
   }
 
   private boolean mayHaveOtherForm(KeyState state) {
-    return isCorrupt(state) && !new Outcome(null).equals(getOutcome(state));
+    return isUnexplained(state) && !new Outcome(null).equals(getOutcome(state));
   }
 
-  private static boolean isCorrupt(KeyState state) {
-    return state.type() == KeyState.Type.INCORRECT && state.kind() == GapKind.CORRUPT;
+  /** An extra row that equals no version of its deleted key may be the marker of that delete. */
+  private static boolean isUnexplained(KeyState state) {
+    return state.type() == KeyState.Type.INCORRECT
+        && (state.kind() == GapKind.CORRUPT
+            || (state.kind() == GapKind.UNEXPECTED
+                && !state.hasTrait(KeyState.Trait.OLDER_VERSION)
+                && !state.hasTrait(KeyState.Trait.INEXACT_POSITION)));
   }
 
   private @Nullable Problem compareRecord(Target target, KeyState state) throws IOException {

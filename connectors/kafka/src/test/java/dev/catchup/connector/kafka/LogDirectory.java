@@ -9,9 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.kafka.format.RecordFormat;
 import dev.catchup.connector.kafka.log.BrokerLog;
-import dev.catchup.connector.kafka.log.ChannelOpener;
 import dev.catchup.connector.kafka.log.SegmentFiles;
 import dev.catchup.connector.support.file.DirectIo;
+import dev.catchup.connector.support.file.FileScan;
 import dev.catchup.spi.ViewDefinition;
 import dev.catchup.spi.copy.Copy;
 import java.io.IOException;
@@ -84,7 +84,7 @@ public final class LogDirectory {
     return configureCopy(DirectIo::openChannel);
   }
 
-  public Copy configureCopy(ChannelOpener disk) {
+  public Copy configureCopy(FileScan.DiskOpener disk) {
     return new BrokerLog(
         directory, TOPIC, RecordFormat.parseOptions(new MapOptions(Map.of())), null, disk);
   }

@@ -31,6 +31,10 @@ final class CopyRun implements AutoCloseable {
   private record Checkpoint(CopyRecorder rows, byte[] readerState) {}
 
   private static final int KEY_COUNT = 20;
+
+  /** Leaves positions for the deletes and markers of a copy that is a log. */
+  private static final int POSITION_STEP = 1000;
+
   private static final Projection PROJECTION =
       new Projection(
           null, null, List.of(new FieldDeclaration(CopyFixture.FIELD_NAME, FieldType.STRING)));
@@ -123,7 +127,10 @@ final class CopyRun implements AutoCloseable {
   private StoredRecord createRecord(ModelKey key) {
     StoredRecord record =
         new StoredRecord(
-            key.shard(), key.name(), ++lastPosition, "title-" + (100_000 + ++lastValue));
+            key.shard(),
+            key.name(),
+            lastPosition += POSITION_STEP,
+            "title-" + (100_000 + ++lastValue));
     scenario.recordDetail(key.name() + "@" + record.position());
     model.records().put(key, record);
     return record;

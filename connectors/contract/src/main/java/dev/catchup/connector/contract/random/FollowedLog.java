@@ -111,9 +111,19 @@ final class FollowedLog {
     assertThat(historyId).as("history before the entry of %s", key).isNotNull();
     assertThat(position)
         .as("position of an entry of %s, after the head and the previous entry", key)
-        .isGreaterThan(head == null ? Positions.BEFORE_FIRST : head.position())
+        .isGreaterThan(
+            head == null
+                ? Positions.BEFORE_FIRST
+                : head.position() - (endsWithTruncationAt(position) ? 1 : 0))
         .isGreaterThanOrEqualTo(changes.isEmpty() ? 0 : changes.getLast().position());
     changes.add(new Change(position, key, value));
+  }
+
+  /** A truncation from another shard takes the position of the next entry. */
+  private boolean endsWithTruncationAt(long position) {
+    return !changes.isEmpty()
+        && changes.getLast().key() == null
+        && changes.getLast().position() == position;
   }
 
   /** A store may add members to a document, such as its key. */

@@ -2,6 +2,7 @@ package dev.catchup.connector.kafka.log;
 
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.connector.kafka.format.RecordFormat;
+import dev.catchup.connector.support.file.FileScan;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.copy.Copy;
@@ -19,7 +20,7 @@ public record BrokerLog(
     String topic,
     RecordFormat format,
     @Nullable KafkaSettings cluster,
-    ChannelOpener disk)
+    FileScan.DiskOpener disk)
     implements Copy, ResumableCopy {
   @Override
   public boolean hasSharedWatermark() {

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import dev.catchup.connector.kafka.client.RecordFetcher;
 import dev.catchup.connector.kafka.format.PartitionDecoder;
 import dev.catchup.connector.kafka.format.ToastSearch;
+import dev.catchup.connector.support.file.ScrubQueue;
 import dev.catchup.connector.support.pacing.Polling;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
@@ -45,7 +46,7 @@ final class BrokerLogReader
   private final Map<Integer, ReplicaFollower> replicas = new TreeMap<>();
   private final @Nullable LeaderClient leaders;
   private final RetentionCheck retention = new RetentionCheck();
-  private final LogScrubber scrubber;
+  private final ScrubQueue scrubber;
   private HighWatermarkCheckpoint checkpoint = HighWatermarkCheckpoint.EMPTY;
 
   BrokerLogReader(BrokerLog log, Set<Integer> shards, RowHasher hasher) {
@@ -58,7 +59,8 @@ final class BrokerLogReader
     decoders = new DecoderPool(hasher, Runtime.getRuntime().availableProcessors());
     shards.forEach(shard -> replicas.put(shard, new ReplicaFollower(log, shard, search)));
     leaders = log.cluster() == null ? null : new LeaderClient(log.cluster());
-    scrubber = new LogScrubber(List.copyOf(replicas.values()), log.disk());
+    List<ReplicaFollower> scrubbedReplicas = List.copyOf(replicas.values());
+    scrubber = new ScrubQueue(() -> SegmentScrub.planPass(scrubbedReplicas, log.disk()));
   }
 
   /** Bytes that changed since the checkpoint are found as in a running reader, or by the scrub. */
@@ -174,8 +176,8 @@ final class BrokerLogReader
   }
 
   @Override
-  public Scrub.Step scrubStorage(long maxByteCount) {
-    return scrubber.scrubFiles(maxByteCount);
+  public Scrub.Step scrubStorage(long maxByteCount) throws IOException {
+    return scrubber.scrubStorage(maxByteCount);
   }
 
   @Override

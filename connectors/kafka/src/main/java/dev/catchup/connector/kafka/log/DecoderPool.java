@@ -53,6 +53,7 @@ final class DecoderPool {
         () -> replicas.size() > 1 && queue.isEmpty() && System.nanoTime() - yieldNanos > 0;
     List<Callable<Object>> tasks =
         hashers.stream()
+            .limit(replicas.size())
             .map(hasher -> new RowWriter(hasher, output))
             .map(
                 writer ->

@@ -20,9 +20,11 @@ import dev.catchup.spi.copy.Copy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -369,7 +371,11 @@ class KafkaLogFilesTest {
         Files.readAllBytes(segment),
         5_000,
         input -> {
-          Files.write(segment, input);
+          // A file that is truncated to zero would be flushed to the disk when it is closed.
+          try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+            file.write(ByteBuffer.wrap(input));
+            file.truncate(input.length);
+          }
           follower.close();
           follower.readChanges();
           follower.completeScrubPass();
