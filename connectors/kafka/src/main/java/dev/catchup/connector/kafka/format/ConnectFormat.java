@@ -169,7 +169,9 @@ final class ConnectFormat implements RecordFormat {
           (name, value) ->
               rowColumns.add(
                   new RowColumn(
-                      name, values.findSqlType(value), values.formatDefault(value, budget))));
+                      name,
+                      values.findSqlType(value, hasEnvelopes),
+                      values.formatDefault(value, budget))));
     }
     return rowColumns;
   }

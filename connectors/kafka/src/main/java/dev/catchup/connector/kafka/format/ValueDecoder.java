@@ -54,6 +54,8 @@ final class ValueDecoder {
           Map.entry("org.apache.kafka.connect.data.Date", "date"),
           Map.entry("org.apache.kafka.connect.data.Timestamp", "timestamp without time zone"));
 
+  private static final String OTHER_SQL_TYPE = "unknown";
+
   /** Which values are decoded; all others keep the converter's encoding. */
   enum Scope {
     ALL,
@@ -75,9 +77,16 @@ final class ValueDecoder {
     return scope == Scope.ALL;
   }
 
-  /** See {@link dev.catchup.spi.SourceSchema.Member#type}. */
-  String findSqlType(Message value) {
-    return decodesAllTypes() ? SQL_TYPES_BY_NAME.getOrDefault(value.getTypeName(), "") : "";
+  /**
+   * See {@link dev.catchup.spi.SourceSchema.Member#type}. A value of a logical type, or one that a
+   * database has printed, is in its canonical form, and so is not untyped.
+   */
+  String findSqlType(Message value, boolean isFromDatabase) {
+    boolean isCanonical =
+        !value.getTypeName().isEmpty() || (isFromDatabase && value.schema().isObject());
+    return decodesAllTypes() && isCanonical
+        ? SQL_TYPES_BY_NAME.getOrDefault(value.getTypeName(), OTHER_SQL_TYPE)
+        : "";
   }
 
   /** Returns the JSON of the default in the schema of {@code value}; empty if it has none. */
