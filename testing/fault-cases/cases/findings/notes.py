@@ -129,32 +129,29 @@ def check_note_during_closure(case, repairs_row=True):
         case.copy.execute_sql("DELETE FROM items WHERE id = 7")
 
 
-@register_case(control={"overlaps_merge": False})
-def check_note_during_merge(case, overlaps_merge=True):
-    """operator-11: a note that gets status 200 while its finding merges reaches the heir."""
+@register_case(control={"overlaps_change": False})
+def check_note_during_new_seed(case, overlaps_change=True):
+    """operator-11: a note that gets status 200 while a new hash_seed changes the ID of its finding's key stays on that finding."""
     cluster = Cluster(case, THREE_MONITORS)
     cluster.start_with_finding()
     leader = list_leader_first(cluster)[0]
     for attempt in range(10):
         wait_until("a finding is open", lambda: cluster.get_notes(leader))
         [finding_id] = cluster.get_notes(leader)
-        if overlaps_merge:
-            cluster.config["hash_seed"] = attempt + 1  # New key IDs make the finding merge into a new one.
+        cluster.config["hash_seed"] = attempt + 1
+        if overlaps_change:
             cluster.write_config()
-            deadline = time.monotonic() + 30
-            while time.monotonic() < deadline:
-                verdict = cluster.get_verdict(leader)
-                if verdict["unconfirmed_gaps"] or verdict["findings"][0]["id"] != finding_id:
-                    break
+            wait_until("the agent reads the stores again", lambda: cluster.get_verdict(leader)["status"] != "MISSING")
         accepted_notes = {text for text in map(str, range(100))
                           if cluster.call_api(leader, f"findings/{finding_id}/ack", {"note": text})[0] == 200}
-        if not overlaps_merge:
-            cluster.config["hash_seed"] = attempt + 1
+        if not overlaps_change:
             cluster.write_config()
-        wait_until(f"{finding_id} has merged", lambda: cluster.call_api(leader, f"findings/{finding_id}")[1]["resolution"] == "merged")
-        [(heir_id, heir_notes)] = cluster.get_notes(leader).items()
-        if lost_notes := accepted_notes - set(heir_notes):
-            raise VerdictError(f"in attempt {attempt + 1}, notes {lost_notes} on {finding_id} got status 200, but its heir {heir_id} lacks them")
+            wait_until("the agent reads the stores again", lambda: cluster.get_verdict(leader)["status"] != "MISSING")
+        cluster.wait_for_status("MISSING")
+        sleep_seconds(3)
+        notes = cluster.get_notes(leader)
+        if not accepted_notes or list(notes) != [finding_id] or accepted_notes - set(notes[finding_id]):
+            raise VerdictError(f"in attempt {attempt + 1}, {finding_id} accepted {len(accepted_notes)} notes, and the open findings are {notes}")
         case.copy.execute_sql(build_insert(7, 7))
         cluster.wait_for_status("CAUGHT_UP")
         case.copy.execute_sql("DELETE FROM items WHERE id = 7")
