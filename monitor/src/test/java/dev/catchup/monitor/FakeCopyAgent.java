@@ -8,6 +8,7 @@ import dev.catchup.core.finding.FindingMetadata;
 import dev.catchup.core.finding.FindingOffer;
 import dev.catchup.core.finding.GroupDetails;
 import dev.catchup.core.finding.KeyOrigin;
+import dev.catchup.core.finding.OwnedKey;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.core.report.Adoption;
@@ -95,6 +96,8 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
 
   /** Off by default, so that a note which a test finds has survived in the monitors themselves. */
   volatile boolean keepsMetadata;
+
+  volatile boolean listsFirstKeys;
 
   private final Map<Integer, Adoption> adoptionsByShard = new HashMap<>();
   private final Map<Integer, Map<Long, FindingMetadata>> metadataByShard = new HashMap<>();
@@ -252,7 +255,14 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
     Map<Long, GroupDetails> details = new HashMap<>();
     for (GapGroup gap : gaps) {
       FindingKeys keys =
-          new FindingKeys(KeyOrigin.UNKNOWN, List.of(), gap.toPosition(), tableId, 0, false, false);
+          new FindingKeys(
+              KeyOrigin.UNKNOWN,
+              listsFirstKeys ? List.of(new OwnedKey(gap.firstKey(), 0)) : List.of(),
+              gap.toPosition(),
+              tableId,
+              0,
+              false,
+              false);
       details.put(
           gap.id(),
           new GroupDetails(

@@ -4,11 +4,13 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.catchup.core.finding.Finding;
 import dev.catchup.core.finding.FindingKeys;
+import dev.catchup.core.finding.OwnedKey;
 import dev.catchup.core.index.KeyTable;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.protocol.OperatorCodec;
 import dev.catchup.protocol.v1.AffectedKeyProto;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -290,6 +293,7 @@ public final class KeyExporter {
     } catch (AgentClient.CallException e) {
       failures.add(String.valueOf(e.getMessage()));
     }
+    addListedNames(verdict, gaps, keysById);
     if (keysById.size() < gaps.size()) {
       addProblem(
           verdict.viewShard(),
@@ -303,6 +307,26 @@ public final class KeyExporter {
             gap ->
                 gap.toBuilder().setKey(keysById.getOrDefault(getKeyId(gap), gap.getKey())).build())
         .toList();
+  }
+
+  /** Neither store has an absent key whose entries have left the log, but its finding may. */
+  private static void addListedNames(
+      Verdict verdict, List<AffectedKeyProto> gaps, Map<KeyId, RecordKeyProto> keysById) {
+    Set<KeyId> unnamed =
+        gaps.stream()
+            .map(KeyExporter::getKeyId)
+            .filter(id -> !keysById.containsKey(id))
+            .collect(Collectors.toSet());
+    for (Finding finding : verdict.findings()) {
+      for (OwnedKey key : finding.keys().listed()) {
+        String name = key.key().name();
+        List<byte[]> candidates =
+            name != null && unnamed.contains(key.getId()) ? KeyNames.parseKey(name) : List.of();
+        if (candidates.size() == 1) {
+          keysById.put(key.getId(), OperatorCodec.encodeKey(key.getId(), candidates.getFirst()));
+        }
+      }
+    }
   }
 
   private static FindKeysRequest createKeyRequest(Verdict verdict, List<AffectedKeyProto> gaps) {
