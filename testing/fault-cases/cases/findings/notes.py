@@ -4,7 +4,6 @@ import contextlib
 import http.client
 import itertools
 import json
-import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
