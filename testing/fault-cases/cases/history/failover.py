@@ -24,7 +24,7 @@ from steps.releases import select_previous_release
 
 @register_case(control={"restarts": False})
 def check_idle_former_primary(case, restarts=True):
-    """After a failover, a former primary that restarts and takes no write does not interrupt the audit."""
+    """After a failover, a former primary that restarts and takes no write gives UNKNOWN until it is read-only."""
     primary = case.source = Server(case, "source", f"{SCHEMA} {ROWS}", autovacuum="off")
     standby = Server(case, "standby", primary=primary)
     case.copy = Server(case, "copy", primary=standby)
@@ -42,6 +42,9 @@ def check_idle_former_primary(case, restarts=True):
     case.assert_within(DETECTION_SECONDS, "after the failover", "CAUGHT_UP", stable_seconds=2)
     if restarts:
         primary.start_server()
+        case.assert_within(DETECTION_SECONDS, "with two primaries", "UNKNOWN", stable_seconds=15)
+        primary.execute_sql("ALTER DATABASE postgres SET default_transaction_read_only = on")
+        case.assert_within(DETECTION_SECONDS, "after the fencing", "CAUGHT_UP", stable_seconds=2)
     case.assert_status_absent("UNKNOWN", 25)
 
 

@@ -177,6 +177,9 @@ def check_added_field(case, last_key=30, **options):
     write_rows(case, f"UPDATE items SET note = CASE WHEN id <= 30 THEN 'new' END WHERE id <= {last_key}")
     audit_fields(case, {"title": {}, "note": {}}, **options)
     case.assert_status_absent("MISSING", 15)
+    if last_key < 100 and not options:
+        case.assert_within(20, "for the earlier rows", "UNKNOWN", lambda verdict: verdict["reason"] == "configuration_mismatch")
+        write_rows(case, "UPDATE items SET note = note")
     case.assert_intact()
 
 
