@@ -3,6 +3,7 @@ package dev.catchup.connector.postgresql;
 import static dev.catchup.connector.postgresql.TestSources.SHARD;
 import static dev.catchup.connector.postgresql.TestSources.configureSource;
 import static dev.catchup.connector.postgresql.TestSources.listShards;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -13,6 +14,8 @@ import dev.catchup.connector.postgresql.source.PostgresSource;
 import dev.catchup.connector.postgresql.source.PostgresSourceReader;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.source.ResumePoint;
+import dev.catchup.spi.source.SourceBatch;
+import dev.catchup.spi.source.TransferResult;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -34,7 +37,7 @@ class DurableSlotTest {
 
   private static TestServer server;
 
-  private final SourceRecorder sink = new SourceRecorder();
+  private final SourceRecorder sink = new StateRecorder();
   private final PostgresSource source = configureSource(server.getUrl());
 
   @BeforeAll
@@ -262,6 +265,24 @@ class DurableSlotTest {
     }
   }
 
+  @Test
+  void statesNoHeadFromSnapshotOfLostCommitsAfterRestore() throws Exception {
+    readAndClose(Map.of());
+    server.createBackup();
+    server.executeSql("UPDATE t SET v = 1 WHERE k = 1");
+    // This snapshot contains the commit, so its token names none.
+    ResumePoint point = readAndClose(Map.of()).getResumePoint();
+    server.restoreBackup();
+    server.executeSql("UPDATE t SET v = 2 WHERE k = 1", "SELECT pg_switch_wal()");
+
+    try (PostgresSourceReader reader = openReader(Map.of(0, point))) {
+      assertThat(sink.readToHead(reader, 0).entries)
+          .asString()
+          .contains("\"v\":2")
+          .doesNotContain("\"v\":1");
+    }
+  }
+
   private PostgresSourceReader openReader(Map<Integer, ResumePoint> resumePoints)
       throws IOException {
     return source.openDurableReader(READER_NAME, listShards(0), ShardId.indexById(resumePoints));
@@ -279,5 +300,21 @@ class DurableSlotTest {
 
   private static void waitUntilSlotIsIdle() {
     await().until(() -> server.queryLong("SELECT count(*)" + DURABLE_SLOTS + " AND active") == 0);
+  }
+
+  /** Contradicts a document that it has never received. */
+  private static final class StateRecorder extends SourceRecorder
+      implements SourceBatch.StateHolder {
+    @Override
+    public TransferResult requestTransfer(ShardId shard, String historyId, long minPosition) {
+      return new TransferResult.Unavailable();
+    }
+
+    @Override
+    public boolean contradictsState(ShardId shard, byte[] key, byte[] document) {
+      return !getShard(shard.number())
+          .entries
+          .contains(new String(key, UTF_8) + "=" + new String(document, UTF_8));
+    }
   }
 }

@@ -28,6 +28,11 @@ class RandomizedPostgresSourceTest extends RandomizedSourceContract {
   }
 
   @Override
+  protected List<Long> listSeeds() {
+    return List.of(1L, 2L, 3L, 119L);
+  }
+
+  @Override
   protected SourceFixture createFixture() throws Exception {
     TableFixture fixture =
         new TableFixture(new RandomTables(server, List.of("t0", "t1"), "v int", 1));

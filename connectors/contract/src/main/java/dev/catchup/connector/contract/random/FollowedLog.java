@@ -23,6 +23,9 @@ final class FollowedLog {
   /** A null {@code key} deletes all records, and a null {@code value} that of the key. */
   private record Change(long position, @Nullable String key, @Nullable String value) {}
 
+  /** The value of a version that the reader could not decode. */
+  static final String UNDECODABLE = "undecodable";
+
   private static final Pattern VALUE = Pattern.compile("\"v\"\\s*:\\s*(\\d+)");
 
   private final List<Change> changes = new ArrayList<>();
@@ -49,7 +52,7 @@ final class FollowedLog {
       case SourceEvent.Truncation truncation ->
           changes.add(new Change(truncation.position(), null, null));
       case SourceEvent.UndecodableEntry entry ->
-          addChange(entry.position(), new String(entry.key(), UTF_8), entry.reason());
+          addChange(entry.position(), new String(entry.key(), UTF_8), UNDECODABLE);
       case SourceEvent.Interruption interruption -> problem = interruption.problem();
       case Head newHead -> {
         assertThat(historyId).as("history before the head %s", newHead).isNotNull();
@@ -67,8 +70,17 @@ final class FollowedLog {
 
   /** Returns the value of each record as of the last head. */
   Map<String, String> computeRecords() {
+    return applyChanges(copyThroughHead().changes);
+  }
+
+  /** Returns whether {@code document} is the last delivered version of {@code key}. */
+  boolean containsRecord(byte[] key, byte[] document) {
+    return parseValue(document).equals(applyChanges(changes).get(new String(key, UTF_8)));
+  }
+
+  private static Map<String, String> applyChanges(List<Change> changes) {
     Map<String, String> records = new TreeMap<>();
-    for (Change change : copyThroughHead().changes) {
+    for (Change change : changes) {
       if (change.key() == null) {
         records.clear();
       } else {

@@ -10,6 +10,7 @@ import dev.catchup.spi.source.SourceBatch;
 import dev.catchup.spi.source.SourceEntry;
 import dev.catchup.spi.source.SourceEvent;
 import dev.catchup.spi.source.SourceReader;
+import dev.catchup.spi.source.TransferResult;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,7 +20,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a source agent: a reader that continues from a checkpoint. */
-final class LogFollower implements SourceBatch.Consumer, Closeable {
+final class LogFollower implements SourceBatch.Consumer, SourceBatch.StateHolder, Closeable {
   static final String DURABLE_READER_NAME = "follower";
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
 
@@ -73,6 +74,16 @@ final class LogFollower implements SourceBatch.Consumer, Closeable {
   @Override
   public void acceptEvent(ShardId shard, SourceEvent event) {
     requireNonNull(logs.get(shard)).addEvent(event);
+  }
+
+  @Override
+  public TransferResult requestTransfer(ShardId shard, String historyId, long minPosition) {
+    return new TransferResult.Unavailable();
+  }
+
+  @Override
+  public boolean contradictsState(ShardId shard, byte[] key, byte[] document) {
+    return !requireNonNull(logs.get(shard)).containsRecord(key, document);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.catchup.connector.contract.random;
 
 import static dev.catchup.connector.contract.copy.CopyFollower.waitUntil;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.spi.ShardId;
@@ -168,9 +169,24 @@ final class SourceRun implements AutoCloseable {
               .hasSameSizeAs(emptyLogs);
         });
     firstRecords.forEach(
-        (shard, actual) ->
-            assertThat(actual)
-                .as("records of shard %s", shard)
-                .isEqualTo(ModelKey.selectShard(records, shard.number())));
+        (shard, actual) -> {
+          Map<String, String> expected =
+              new TreeMap<>(ModelKey.selectShard(records, shard.number()));
+          // Such a version gives no wrong answer, but a later head must have its value.
+          expected.replaceAll(
+              (key, value) ->
+                  FollowedLog.UNDECODABLE.equals(actual.get(key))
+                      ? FollowedLog.UNDECODABLE
+                      : value);
+          assertThat(actual).as("records of shard %s", shard).isEqualTo(expected);
+          if (actual.containsValue(FollowedLog.UNDECODABLE)) {
+            waitUntil(
+                () -> {
+                  verified.pollReader();
+                  assertThat(requireNonNull(verified.getLogs().get(shard)).computeRecords())
+                      .isEqualTo(ModelKey.selectShard(records, shard.number()));
+                });
+          }
+        });
   }
 }

@@ -20,6 +20,7 @@ import java.util.TreeSet;
  * @param attachmentIds for each attached partition or child table, the transaction that attached it
  * @param publicationVersions see {@link TableSchema#publicationVersions}; empty if unknown
  * @param changePositions see {@link UnloggedChanges}
+ * @param databaseId changes when the server restarts; empty if unknown
  */
 public record FollowerState(
     SchemaSignature schema,
@@ -29,7 +30,8 @@ public record FollowerState(
     Map<Long, Integer> attachmentIds,
     Set<String> publicationVersions,
     Map<String, Long> changePositions,
-    LastCommit lastCommit) {
+    LastCommit lastCommit,
+    String databaseId) {
   /** Stands for files that have not been verified. */
   static final long NO_FILES = 0;
 
@@ -49,7 +51,17 @@ public record FollowerState(
         attachmentIds,
         newSchema.publicationVersions(),
         changePositions,
-        LastCommit.UNKNOWN);
+        LastCommit.UNKNOWN,
+        databaseId);
+  }
+
+  /**
+   * Returns whether the server may have been restored from a backup that {@link #lastCommit} would
+   * not reveal. A restored slot starts at or below the backup, so the feed shows each commit that
+   * differs, unless it precedes this state's knowledge of commits, as it does a snapshot.
+   */
+  boolean mayHideRestore(String presentDatabaseId, long feedStartPosition) {
+    return !databaseId.equals(presentDatabaseId) && lastCommit.isUnknownFrom(feedStartPosition);
   }
 
   /** Returns whether {@code later} has a file that a rewrite since this state may have created. */

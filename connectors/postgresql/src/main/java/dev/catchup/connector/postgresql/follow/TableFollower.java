@@ -99,7 +99,9 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     follower.scrubber.restartPass(
         schema,
         state.fileSignature() != FollowerState.computeFileSignature(schema.relations())
-            || schema.keyConstraint() == TableSchema.KeyConstraint.NONE);
+            || schema.keyConstraint() == TableSchema.KeyConstraint.NONE
+            || state.mayHideRestore(
+                session.getServer().getSettings().databaseId(), channel.getStartPosition()));
     follower.startFeed(channel, state.schema(), Positions.NONE);
     follower.getFeed().expectLastCommit(state.lastCommit());
     return follower;
@@ -135,7 +137,8 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
         unloggedChanges.getAttachmentIds(),
         schema.publicationVersions(),
         getChangePositions(),
-        getFeed().getLastCommit());
+        getFeed().getLastCommit(),
+        session.getServer().getSettings().databaseId());
   }
 
   public Map<String, Long> getChangePositions() {

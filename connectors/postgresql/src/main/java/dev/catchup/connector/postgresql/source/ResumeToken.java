@@ -70,6 +70,7 @@ record ResumeToken(
             .addAllPublicationVersions(new TreeSet<>(state.publicationVersions()))
             .setFeedSignature(signature.feedSignature())
             .setMaxColumnNumber(signature.maxColumnNumber())
+            .setDatabaseId(state.databaseId())
             .setRowCount(state.rowCount())
             .setFileSignature(state.fileSignature())
             .addAllFileNodes(state.fileNodes())
@@ -107,7 +108,8 @@ record ResumeToken(
             Map.copyOf(proto.getAttachmentIdsMap()),
             Set.copyOf(proto.getPublicationVersionsList()),
             Map.copyOf(proto.getChangePositionsMap()),
-            new LastCommit(proto.getLastCommitStart(), proto.getLastCommitTimeMillis()));
+            new LastCommit(proto.getLastCommitStart(), proto.getLastCommitTimeMillis()),
+            proto.getDatabaseId());
     return new ResumeToken(
         horizon,
         proto.getPublication(),
