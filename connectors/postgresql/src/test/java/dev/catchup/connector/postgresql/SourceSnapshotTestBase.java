@@ -18,7 +18,7 @@ abstract class SourceSnapshotTestBase extends PipelineTestBase {
 
   void startVerifiedCluster(List<String> sourceAgents, String viewSettings) throws Exception {
     String watermarkSource =
-        "{connector: postgresql, options: {url: '%s', query: 'TABLE progress'}}"
+        "{connector: postgresql, options: {url: '%s', query: 'TABLE progress', watermark_value: last_applied}}"
             .formatted(copy.getUrl());
     cluster =
         new TestCluster(
