@@ -47,7 +47,7 @@ def check_added_partition(case, copy_delay_seconds=55):
     case.observations.append(format_timeline(timeline))
 
 
-ORDERING_SECONDS = 12  # Exceeds twice KeyHolder.TOLERANCE_MILLIS, so the order of two writes is never in doubt.
+ORDERING_SECONDS = 12  # Exceeds the 5 s within which the timestamps of two writes must agree with their arrival.
 
 
 def start_audit(case, retention_seconds=None, **topic):
