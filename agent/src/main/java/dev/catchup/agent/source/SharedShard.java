@@ -70,6 +70,7 @@ public record SharedShard(
         state.getFirstPosition(),
         state.getHistoryFloor(),
         state.startsAfterHole(),
+        state.getSnapshotPosition(),
         point.position(),
         Map.copyOf(required.getReportsByView()));
   }

@@ -10,6 +10,7 @@ import dev.catchup.config.Address;
 import dev.catchup.config.NodeAddress;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.source.RequiredPositions.Report;
+import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ class HistoryComparisonTest {
 
   private static ShardStatus createStatus(long floor, boolean startsAfterHole) {
     Map<String, Report> reports = Map.of("view", new Report(50, 0));
-    return new ShardStatus(Phase.FOLLOWING, "history", 0, floor, startsAfterHole, 100, reports);
+    return new ShardStatus(
+        Phase.FOLLOWING, "history", 0, floor, startsAfterHole, Positions.NONE, 100, reports);
   }
 }

@@ -60,7 +60,11 @@ public final class HistoryComparison {
     if (lastNanos != null && nowNanos - lastNanos < roundNanos * REDIRECT_INTERVAL_ROUND_COUNT) {
       return Optional.empty();
     }
-    Optional<NodeAddress> donor = findPeer(status -> status.isMoreCompleteForView(own, view));
+    Optional<NodeAddress> donor =
+        findPeer(
+            status ->
+                status.isMoreCompleteForView(own, view)
+                    || status.hasEarlierSnapshotForView(own, view));
     donor.ifPresent(_ -> lastRedirectNanosByView.put(view, nowNanos));
     return donor.map(
         peer ->
