@@ -156,3 +156,5 @@ Each change is model-made, and needs a review by a model that did not write it.
 | The 8 s of a transient `UNKNOWN` count from the last other status | 11013462 | Also from the last `record_overdue` that a stall justifies | A failover during a stall had no allowance at all. Each unjustified stretch keeps its limit |
 | Every step forward restarts the 45 s after which a late key may be a finding | 7711718 | A return to a version that the gap had already reached does not | That is the rule of [stress-7](bugs/stress-7.md). The entry had been held below the watermark for 51 s, which is the first exception |
 | A key that lacks only compacted entries is never a finding | 13022295 | Unless a read had found it correct through one of them, and no read has shown a rewind since | Compaction excuses only a version that the copy is not known to have held. The record was lost, and the detection clock already demands that finding |
+| A healthy verdict has no lasting gap in the store | 20033507, 20055058 | Unless the record that its round read is correct through that round's watermark, and was not lost | The source returned to that content after a fault had replaced it, or the inferred watermark was retracted. The verdict describes the read |
+| Without a claim, foreign content is always a finding | 20066516 | Not if an undecodable version may explain it | That is the fourth exception. A late record with such content was `MISSING` ([core-r3-5](bugs/core-r3-5.md)) |

@@ -12,6 +12,6 @@ failure of new seeds: 18695, 20480, 101726, 102468, 516556, 526158, 527974, 5443
 **Cause.** `StallTimer` was in neither the checkpoint nor the backup, so a restored gap table dated a stall by the lag alone.
 
 **Fix.** Both hold the verified position and the time since its last rise. A position that is higher after the restart counts
-as a rise. No rule of the simulation changed.
+as a rise. Time at the head does not count: in seed 20094166 the copy matched the head by chance, and then fell behind it.
 
 **Cost.** 16 bytes per gap table.

@@ -218,7 +218,7 @@ public final class AuditEndpoint extends AuditServiceGrpc.AuditServiceImplBase {
                   && !(reply instanceof Refusal || reply instanceof SourceMessage.Renewal)
               ? view.replica()
                   .getExchange()
-                  .findRedirect(key.view(), message.getShard())
+                  .findRedirect(key.view(), message.getShard(), message.getSnapshot())
                   .map(Refusal::new)
               : Optional.empty();
       if (replacement.isEmpty() && reply instanceof SourceMessage.Evaluation evaluation) {

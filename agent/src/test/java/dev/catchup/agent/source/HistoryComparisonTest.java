@@ -10,6 +10,7 @@ import dev.catchup.config.Address;
 import dev.catchup.config.NodeAddress;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.source.RequiredPositions.Report;
+import dev.catchup.protocol.v1.CopySnapshotProto;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.List;
@@ -25,9 +26,13 @@ class HistoryComparisonTest {
     HistoryComparison comparison = new HistoryComparison(Duration.ofSeconds(1));
     ShardStatus complete = createStatus(0, false);
     comparison.compareHistories(complete, List.of(new PeerStatus(PEER, complete)), 0);
-    assertThat(comparison.findRedirect(complete, "view", 0)).isEmpty();
+    assertThat(comparison.findRedirect(complete, "view", CopySnapshotProto.getDefaultInstance(), 0))
+        .isEmpty();
 
-    Problem redirect = comparison.findRedirect(createStatus(90, true), "view", 0).orElseThrow();
+    Problem redirect =
+        comparison
+            .findRedirect(createStatus(90, true), "view", CopySnapshotProto.getDefaultInstance(), 0)
+            .orElseThrow();
 
     assertThat(redirect.reason().concernsSingleKeys()).isFalse();
   }

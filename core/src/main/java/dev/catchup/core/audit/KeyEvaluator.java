@@ -91,7 +91,7 @@ record KeyEvaluator(
         traits
             | Trait.LATER_WRITE.getMaskIf(Math.max(latest.position(), minThreshold) > watermark)
             | Trait.REMOVED.getMaskIf(wasRemoved)
-            | Trait.DROPPED_VERSION.getMaskIf(mayBeDroppedVersion(key))
+            | Trait.UNKNOWN_VERSION.getMaskIf(mayBeUnknownVersion(key))
             | Trait.AT_REST.getMaskIf(isAtRest(latest))
             | Trait.UNWRITTEN.getMaskIf(!latest.isWritten()));
   }
@@ -270,14 +270,16 @@ record KeyEvaluator(
   }
 
   /** A version of a snapshot has no exact position, so damage to it may keep any lower one. */
-  private boolean mayBeDroppedVersion(Deviation key) {
+  private boolean mayBeUnknownVersion(Deviation key) {
     SourceVersion oldest = key.oldestVersion;
+    boolean mayBeDropped =
+        key.heldPosition >= 0
+            && key.heldPosition <= key.searchedFloor
+            && (!oldest.isWritten()
+                || Math.max(key.heldPosition, source.getSnapshotPosition()) < oldest.position());
     return key.heldFingerprint != ABSENT
         && key.validUntil == Positions.NONE
-        && key.heldPosition >= 0
-        && key.heldPosition <= key.searchedFloor
-        && (!oldest.isWritten()
-            || Math.max(key.heldPosition, source.getSnapshotPosition()) < oldest.position());
+        && (mayBeDropped || Math.max(key.heldPosition, 0) <= key.undecodableUntil);
   }
 
   /** Returns whether a version has the held content, or one that cannot be compared may have it. */

@@ -227,7 +227,7 @@ record GapRule(
 
   /** An old position alone explains no content: after a snapshot, most records have one. */
   private static boolean isKnownVersion(KeyState state) {
-    return state.hasTrait(KeyState.Trait.DROPPED_VERSION)
+    return state.hasTrait(KeyState.Trait.UNKNOWN_VERSION)
         || (state.hasTrait(OLDER_VERSION) && state.validUntil() != Positions.NONE);
   }
 

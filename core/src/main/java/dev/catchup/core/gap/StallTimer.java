@@ -25,6 +25,7 @@ final class StallTimer {
   private Saved state;
   private @Nullable Long lastNanos;
   private boolean hasObservedRise;
+  private boolean wasAtHead;
   private long initialHead = Positions.NONE;
 
   StallTimer(Saved saved) {
@@ -50,11 +51,14 @@ final class StallTimer {
     if (previous != Positions.NONE && position > previous) {
       idleNanos = 0;
       hasObservedRise |= lastNanos != null;
+    } else if (wasAtHead && position < previous) {
+      idleNanos = 0; // The pending entry is old, but the copy has only now fallen behind it.
     } else if (idleNanos != Saved.NO_RISE && lastNanos != null) {
       idleNanos += Math.max(0, nowNanos - lastNanos);
     }
     state = new Saved(position, idleNanos);
     lastNanos = nowNanos;
+    wasAtHead = progress.verifiedPosition() == progress.head();
     return isAging;
   }
 

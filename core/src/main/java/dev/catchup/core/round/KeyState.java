@@ -69,8 +69,8 @@ public record KeyState(
     OLDEST_PENDING(2048),
     /** A copy without a watermark held a version of the key, and then removed it. */
     REMOVED(4096),
-    /** The stored position precedes the key's known versions, so a dropped entry may explain it. */
-    DROPPED_VERSION(32768);
+    /** An undecodable version may explain the record, or by its stored position a dropped one. */
+    UNKNOWN_VERSION(32768);
 
     private final int mask;
 

@@ -32,7 +32,8 @@ class SimulationTest {
         7705175, 7707558, 7711325, 7717190, 7716090, 7719016, 101726, 102468, 4192, 18695, 20480,
         21019, 8001030, 8014280, 8003607, 813528, 9147727, 836589, 918266, 3003293, 9120550,
         11000398, 11013462, 11041654, 7711718, 11044030, 11055001, 12007470, 12071045, 12078328,
-        13022295, 20001779, 12065306, 543761, 818188
+        13022295, 20001779, 20033507, 20055058, 20066516, 20069862, 20094166, 12065306, 543761,
+        818188
       })
   void keepsEveryInvariantForEarlierFailures(long seed) {
     assertThat(Simulation.runSeed(seed, null).inferenceErrorCount()).isZero();
@@ -42,7 +43,8 @@ class SimulationTest {
   @ParameterizedTest
   @ValueSource(
       longs = {
-        227156, 547188, 755639, 769146, 9002630, 9034506, 11054062, 13043428, 12005480, 12098436
+        227156, 547188, 755639, 769146, 9002630, 9034506, 11054062, 13043428, 20088513, 20098296,
+        12005480, 12098436
       })
   void countsAnInferredWatermarkThatIsAheadOfTheApplier(long seed) {
     assertThat(Simulation.runSeed(seed, null).inferenceErrorCount()).isOne();

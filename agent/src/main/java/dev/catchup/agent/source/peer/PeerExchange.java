@@ -11,6 +11,7 @@ import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.config.NodeAddress;
 import dev.catchup.core.report.Problem;
 import dev.catchup.protocol.Transport;
+import dev.catchup.protocol.v1.CopySnapshotProto;
 import dev.catchup.protocol.v1.DeleteCheckRequest;
 import dev.catchup.protocol.v1.DeleteCheckResponse;
 import dev.catchup.protocol.v1.FeedRequest;
@@ -120,10 +121,12 @@ public final class PeerExchange implements AutoCloseable {
   }
 
   /** Returns a refusal that sends a copy to a peer whose history is more complete for it. */
-  public Optional<Problem> findRedirect(String view, int shard) {
+  public Optional<Problem> findRedirect(String view, int shard, CopySnapshotProto snapshot) {
     return findShard(shard)
         .flatMap(
-            own -> getComparison(shard).findRedirect(own.getStatus(), view, System.nanoTime()));
+            own ->
+                getComparison(shard)
+                    .findRedirect(own.getStatus(), view, snapshot, System.nanoTime()));
   }
 
   /** Returns an agent that has history of the shard which this agent lacks and a copy needs. */

@@ -84,10 +84,19 @@ final class Decidability {
   }
 
   /**
-   * Returns whether the stored position of {@code row} may be that of a version which a reachable
-   * agent no longer has.
+   * Returns whether {@code row} may be an undecodable version, or by its stored position one that a
+   * reachable agent no longer has.
    */
-  boolean mayBeDroppedVersion(int key, Row row) {
+  boolean mayBeUnknownVersion(int key, Row row) {
+    long claimedPosition =
+        cluster.parameters.hasPositions ? row.position() : Positions.BEFORE_FIRST;
+    if (log.hasUndecodableEntryFrom(
+        key,
+        log.findEntryAsOf(key, claimedPosition)
+            .map(LogEntry::position)
+            .orElse(Positions.BEFORE_FIRST))) {
+      return true;
+    }
     long floor = usableBounds.stream().mapToLong(this::findFloor).max().orElse(droppedThrough);
     return cluster.parameters.hasPositions
         && row.position() <= floor

@@ -141,7 +141,7 @@ public final class PromiseChecker implements ClusterObserver {
             outcome,
             cluster.source.getLog(outcome.bounds().historyId()),
             nowMillis,
-            !outcome.hasLostTable() && clocks.hasLastingGap(nowMillis - outcome.read().millis()));
+            !outcome.hasLostTable() && clocks.hasLastingGap(outcome));
     clocks.recordRead(read);
     stallClock.recordRound(outcome);
     findingChecker.recordRead(read);
