@@ -73,6 +73,7 @@ public final class AuditedShard {
   private int failedReturnCount;
   private @Nullable Problem lastRefusal;
   private @Nullable Problem readProblem;
+  private boolean isOutdated;
   private @Nullable Problem storageDamage;
 
   /** The {@code storageDamage} of the snapshot of the last round. */
@@ -138,6 +139,11 @@ public final class AuditedShard {
     if (position != Positions.BEFORE_FIRST) {
       watermarkCheck.recordWatermark();
     }
+  }
+
+  /** See {@link dev.catchup.spi.copy.CopyCondition.Outdated}. */
+  synchronized void setOutdated(boolean isReadOutdated) {
+    isOutdated = isReadOutdated;
   }
 
   synchronized void setFirstPosition(long position) {
@@ -336,7 +342,7 @@ public final class AuditedShard {
       return Optional.empty();
     }
 
-    if (isInRound || environment.readNanos() - nextRoundNanos < 0) {
+    if (isInRound || isOutdated || environment.readNanos() - nextRoundNanos < 0) {
       return Optional.empty();
     }
     Snapshot snapshot =

@@ -125,6 +125,7 @@ sealed class IndexingSink implements CopyBatch.Consumer, CopyFeed.AuditState per
     Problem damage = null;
     long firstPosition = 0;
     boolean hasUnreadReplica = false;
+    boolean isOutdated = false;
     InconclusiveRows inconclusiveRows = null;
     for (CopyCondition condition : status.conditions()) {
       switch (condition) {
@@ -137,6 +138,7 @@ sealed class IndexingSink implements CopyBatch.Consumer, CopyFeed.AuditState per
             target.markRowsUnselected(unselected.detail());
         case CopyCondition.WatermarkAbsent absent -> target.markWatermarkAbsent(absent.key());
         case CopyCondition.FirstPosition first -> firstPosition = first.position();
+        case CopyCondition.Outdated _ -> isOutdated = true;
       }
     }
     if (status.problem() != null) {
@@ -145,6 +147,7 @@ sealed class IndexingSink implements CopyBatch.Consumer, CopyFeed.AuditState per
     } else {
       target.setStorageDamage(damage);
       target.setFirstPosition(firstPosition);
+      target.setOutdated(isOutdated);
       target.setUnreadReplica(hasUnreadReplica);
       target.setInconclusiveRows(inconclusiveRows);
     }

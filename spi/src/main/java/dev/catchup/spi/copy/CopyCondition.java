@@ -49,4 +49,10 @@ public sealed interface CopyCondition {
    * whose latest entry is among them must have no row.
    */
   record FirstPosition(long position) implements CopyCondition {}
+
+  /**
+   * The rows and the watermark may be older than the start of this poll, for a passing reason. The
+   * shard gets no round, so its last verdict ages, and that delay does not count as its lag.
+   */
+  record Outdated() implements CopyCondition {}
 }

@@ -26,6 +26,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,12 +40,19 @@ final class BrokerLogReader
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(50);
   private static final int CHECKPOINT_VERSION = 3;
 
+  /** A replica whose leader is silent for longer is UNKNOWN; until then its verdict only ages. */
+  private static final long MAX_PROOF_AGE_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final BrokerLog log;
   private final RowHasher hasher;
   private final @Nullable ToastSearch search;
   private final DecoderPool decoders;
   private final Map<Integer, ReplicaFollower> replicas = new TreeMap<>();
   private final @Nullable LeaderClient leaders;
+
+  /** When the last read ended that delivered all of a replica's committed records. */
+  private final Map<Integer, Long> provenNanosByShard = new HashMap<>();
+
   private final RetentionCheck retention = new RetentionCheck();
   private final ScrubQueue scrubber;
   private HighWatermarkCheckpoint checkpoint = HighWatermarkCheckpoint.EMPTY;
@@ -127,10 +135,20 @@ final class BrokerLogReader
     }
     for (ReplicaFollower replica : replicas.values()) {
       int shard = replica.getShard();
+      // With an older proof, the delay of the auditor would look like lag of the replica.
+      boolean isProven =
+          leaders == null
+              || committedOffsets.containsKey(shard)
+              || !replica.hasUndeliveredRecords();
+      if (isProven) {
+        provenNanosByShard.put(shard, System.nanoTime());
+      } else {
+        output.getShard(shard).addCondition(new CopyCondition.Outdated());
+      }
       String problem =
           failures.containsKey(shard)
               ? "cannot read the replica: " + failures.get(shard)
-              : findProblem(replica, leaders == null || committedOffsets.containsKey(shard));
+              : findProblem(replica);
       if (problem != null) {
         output.getShard(shard).setProblem(ShardProblem.unavailable(problem));
       } else {
@@ -140,7 +158,7 @@ final class BrokerLogReader
   }
 
   /** Returns why this read proves nothing about {@code replica}, or null. */
-  private @Nullable String findProblem(ReplicaFollower replica, boolean hasCommittedOffset) {
+  private @Nullable String findProblem(ReplicaFollower replica) {
     if (replica.hasBacklog()) {
       return "the agent has yet to reach the end of the replica's log";
     }
@@ -152,8 +170,8 @@ final class BrokerLogReader
       return "the replica starts at offset %d, and no leader has said whether retention has removed the older records"
           .formatted(replica.getStartOffset());
     }
-    // With an older proof, the delay of the auditor would look like lag of the replica.
-    return !hasCommittedOffset && replica.hasUndeliveredRecords()
+    Long provenNanos = provenNanosByShard.get(replica.getShard());
+    return provenNanos == null || System.nanoTime() - provenNanos > MAX_PROOF_AGE_NANOS
         ? "no leader has said which of the replica's newest records are committed"
         : null;
   }

@@ -17,6 +17,7 @@ import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.copy.Copy;
+import dev.catchup.spi.copy.CopyCondition;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -94,6 +95,12 @@ class KafkaLogFilesTest {
       logs.setHighWatermark(0, 2);
       assertState(1, createRow("a", 0), createRow("b", 1));
       assertThat(unavailableShards).isEmpty();
+      assertThat(follower.getStatus(0).findCondition(CopyCondition.Outdated.class)).isEmpty();
+
+      logs.appendBatches(0, 0, createBatch(2, "c"));
+      follower.readChanges();
+      assertThat(follower.getStatus(0).findCondition(CopyCondition.Outdated.class)).isPresent();
+      follower.readUntil(() -> assertThat(unavailableShards).contains(0));
     }
   }
 
