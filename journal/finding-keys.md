@@ -65,3 +65,13 @@ renamed keys and released findings all use this one form.
 
 The simulation now also checks that the log has exactly the keys of the table's group, and demands that a listed finding closes in time
 whichever table reads it. Before, it excused any finding of another table. With a low limit, a view-shard lists only three keys, so ranges are common.
+
+| Run | Result |
+|---|---|
+| The first version, 20,000 seeds from 5100000 | 2 failed, both for the fingerprints above |
+| The final one, 20,000 seeds from 5200000 | 1 failed (5219131), in a copy without a watermark, before any finding |
+| The mutation that trusts any table | 11 of 1,500 seeds close an unrepaired finding |
+| The mutation that narrows a range at once | 1 of 1,500 does, so ranges are thinly covered |
+
+The review expected 1,100 lines less. The product has about 1,500 more: 2,124 went, and 3,645 came. The estimate had no transport for the keys, no
+limits, no readers of released formats, no notes on the agents and no table moves. Memory and log volume at 80,000 findings were not measured.

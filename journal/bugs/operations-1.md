@@ -10,7 +10,7 @@ Found by a model-run test. The intact copy stayed `MISSING`.
 
 **Fix.** [A finding owns its keys](../finding-keys.md), with their names, from which a new table derives their IDs.
 
-**What remains.** A finding beyond the limit of listed keys needs its copy agent's file and seed. So does one with a key that has no name, or one of over 80 characters, need the seed.
+**What remains.** A finding beyond the limit of listed keys needs its copy agent's file and the same seed. A listed key needs the same seed if it has no name, or one of over 80 characters.
 Without them, take two copies: one is repaired, and one still lacks a key that the log no longer names. Both give the same reads, and P4 forbids closing the second.
 Removing the view and adding it again archives such a finding.
 
