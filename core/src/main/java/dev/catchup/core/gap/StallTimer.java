@@ -3,6 +3,7 @@ package dev.catchup.core.gap;
 import dev.catchup.core.report.Progress;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whether the verified position of a copy has stopped below a pending entry. */
@@ -51,8 +52,10 @@ final class StallTimer {
     if (previous != Positions.NONE && position > previous) {
       idleNanos = 0;
       hasObservedRise |= lastNanos != null;
-    } else if (wasAtHead && position < previous) {
-      idleNanos = 0; // The pending entry is old, but the copy has only now fallen behind it.
+    } else if (wasAtHead) {
+      // Only the time behind the head is a stall, also if the copy falls behind an old entry.
+      long lagMillis = position < previous ? 0 : Math.max(0, progress.lag().millis());
+      idleNanos = TimeUnit.MILLISECONDS.toNanos(lagMillis);
     } else if (idleNanos != Saved.NO_RISE && lastNanos != null) {
       idleNanos += Math.max(0, nowNanos - lastNanos);
     }

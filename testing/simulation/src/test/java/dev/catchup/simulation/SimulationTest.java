@@ -44,7 +44,7 @@ class SimulationTest {
   @ValueSource(
       longs = {
         227156, 547188, 755639, 769146, 9002630, 9034506, 11054062, 13043428, 20088513, 20098296,
-        12005480, 12098436
+        30003734, 30010303, 30038677, 12005480, 12098436
       })
   void countsAnInferredWatermarkThatIsAheadOfTheApplier(long seed) {
     assertThat(Simulation.runSeed(seed, null).inferenceErrorCount()).isOne();
