@@ -103,9 +103,11 @@ class FindingCommandsTest extends ClusterTestBase {
   void exportsCsvWithoutFormulasAndReportsFailures() throws IOException {
     Stream.of("=1+1", "a,\"b\"", "line\nbreak", "größe").forEach(key -> cluster.skipWrite(0, key));
     cluster.replica.putRecord(1, "only-in-copy", DOCUMENT, 0);
+    // A finding holds only the start of these keys, so an export needs a source agent for them.
+    Stream.of("a", "b").forEach(suffix -> cluster.skipWrite(2, "x".repeat(600) + suffix));
     cluster.startNodes();
     cluster.waitForCommand(
-        result -> result.exitCode() == 0 && countRecords(result) == 5,
+        result -> result.exitCode() == 0 && countRecords(result) == 7,
         "findings",
         "list",
         "--json");
@@ -121,7 +123,8 @@ class FindingCommandsTest extends ClusterTestBase {
 
     cluster.stopNodes("source-0", "source-1");
     assertThat(runExport("--format=csv").errorOutput())
-        .contains("incomplete, with 5 keys", "replica/0: 4 keys have no name");
+        .contains("incomplete, with 7 keys", "replica/2: 2 keys have no name")
+        .doesNotContain("replica/0");
     cluster.stopNodes("replica");
     CommandResult result = runExport();
     assertThat(result.errorOutput())
