@@ -158,3 +158,16 @@ Each change is model-made, and needs a review by a model that did not write it.
 | A key that lacks only compacted entries is never a finding | 13022295 | Unless a read had found it correct through one of them, and no read has shown a rewind since | Compaction excuses only a version that the copy is not known to have held. The record was lost, and the detection clock already demands that finding |
 | A healthy verdict has no lasting gap in the store | 20033507, 20055058 | Unless the record that its round read is correct through that round's watermark, and was not lost | The source returned to that content after a fault had replaced it, or the inferred watermark was retracted. The verdict describes the read |
 | Without a claim, foreign content is always a finding | 20066516 | Not if an undecodable version may explain it | That is the fourth exception. A late record with such content was `MISSING` ([core-r3-5](bugs/core-r3-5.md)) |
+
+All 18 mutations were detected at `eb1ca92d`, which has the changes of this table through seed 13022295.
+
+## Runs of new seeds
+
+| Commit | Seeds | Failed | K22 | Outcome |
+|---|---|---|---|---|
+| `499bfd9b` | 20,000 from 7700000 | 8 | | All fixed; five were simulation-8 |
+| `977329b6` | 100,000 from 12000000 | 5 | 2 | All fixed, two by the redesign of findings |
+| `eb1ca92d` | 100,000 from 20000000 | 8 | 2 | Four were bugs that are fixed, two were errors of the checker, and two are [core-r3-6](bugs/core-r3-6.md) |
+| `bc8a5acd` | 100,000 from 30000000 | 4 | 3 | Open: one is core-r3-6, two are [K37](bugs/K37.md), and one is [core-r3-7](bugs/core-r3-7.md) |
+
+A seed takes about 25 ms of CPU. Its profile is flat: the monitors' verdict after each event is 16%, and the checker's clocks were 13%.

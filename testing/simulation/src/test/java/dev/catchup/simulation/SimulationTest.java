@@ -64,6 +64,42 @@ class SimulationTest {
   }
 
   @Test
+  @ExpectedToFail(value = "core-r3-6", withExceptions = AssertionError.class)
+  void keepsOverflowFindingWhileItsKeyIsAnUnconfirmedRow() {
+    Simulation.runSeed(20069039, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "core-r3-6", withExceptions = AssertionError.class)
+  void keepsUnknownKeysOfFindingAfterRewindInNewHistory() {
+    Simulation.runSeed(20072391, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "core-r3-6", withExceptions = AssertionError.class)
+  void keepsUnknownKeysOfFindingAfterMoveAndRewind() {
+    Simulation.runSeed(30025555, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K37", withExceptions = AssertionError.class)
+  void confirmsLossDuringCrashBeforeTheFirstBackup() {
+    Simulation.runSeed(30009162, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K37", withExceptions = AssertionError.class)
+  void confirmsLossDuringCrashWithinSecondsOfTheFirstRound() {
+    Simulation.runSeed(30054823, null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "core-r3-7", withExceptions = AssertionError.class)
+  void callsRestoredCopyOfCompactedLogUnknown() {
+    Simulation.runSeed(30076236, null);
+  }
+
+  @Test
   void repeatsTheTraceOfASeed() {
     for (long seed = 0; seed < 20; seed++) {
       assertThat(recordTrace(seed))
