@@ -4,7 +4,7 @@
 - Status: impossible to fix while the applier writes nothing; fixed once it does
 - Test: CopyWithoutWatermarkTest.retractsWatermarkThatABackfillByHandHasMovedAheadOfTheApplier; UnclaimedCopyTest.infersNoProgressFromTheRepairOfDamagedRecords; SimulationTest.countsAnInferredWatermarkThatIsAheadOfTheApplier; InferenceLimitTest (expected to fail)
 
-Found by the simulation, in about one seed of 75,000. Under `watermark: inferred`, late records became findings. Without that
+Found by the simulation, in about one seed of 45,000. Under `watermark: inferred`, late records became findings. Without that
 declaration they are `record_overdue`. `InferenceLimitTest` has an orderly applier of current rows that is passed too.
 
 **Cause.** The inference took writes by hand for the applier's, and a current row for the entry that wrote it.

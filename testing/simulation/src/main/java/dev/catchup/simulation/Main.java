@@ -7,7 +7,7 @@ public final class Main {
   private static final String USAGE =
       "usage: scripts/simulate.sh SEED_COUNT [FIRST_SEED] | --trace SEED";
 
-  /** About five times the measured rate of K22. */
+  /** About three times the measured rate of K22. */
   private static final long SEEDS_PER_INFERENCE_ERROR = 15_000;
 
   private Main() {}
