@@ -60,10 +60,10 @@ commit also has the other changes of that day. No difference exceeds the noise, 
 | `index`, 2M uniform keys; M writes per CPU second | 2.7, 3.1, 4.6, 4.5 | 3.8, 4.5, 3.3, 3.2 |
 | The same, in percent of the roofline that the run measured | 36, 40, 48, 43 | 45, 43, 45, 42 |
 | `index`, 0.8M uniform keys; the same percentage | 44, 34, 45 | 43, 42, 43 |
-| `ingest`, four views, uniform keys, one run; entries per CPU second | 220,000 | 195,000 |
+| `ingest`, four views, uniform keys; entries per CPU second | 220,000, 181,000 | 195,000, 187,000 |
 
-At 5,000 writes/s the fixed costs dominate, so the first row is not comparable with the manual's. The one run of `ingest` is 11% worse
-with uniform keys and 5% with Zipf keys, and needs repeating on a quiet machine.
+At 5,000 writes/s the fixed costs dominate, so the first row is not comparable with the manual's. `ingest` ran only twice. All of it needs
+repeating on a quiet machine.
 
 ## What went wrong
 
