@@ -226,8 +226,8 @@ record GapRule(
   }
 
   /** An old position alone explains no content: after a snapshot, most records have one. */
-  private static boolean isKnownVersion(KeyState state) {
-    return state.hasTrait(KeyState.Trait.UNKNOWN_VERSION)
+  private boolean isKnownVersion(KeyState state) {
+    return (claim == WatermarkClaim.NONE && state.hasTrait(KeyState.Trait.UNKNOWN_VERSION))
         || (state.hasTrait(OLDER_VERSION) && state.validUntil() != Positions.NONE);
   }
 
