@@ -5,7 +5,7 @@ under `connectors/`, `monitor/`, `cli/`, `config/`, `projection/`, `spi/` and `e
 is as strict as before. It was done by reading only: nothing was built or run, and no assertion has been restored yet.
 
 The names of all test methods were compared, and so were the bodies of the methods that moved out of the split Kafka and PostgreSQL
-classes. 17 names are gone; each is accounted for below. No test was lost in a move.
+classes. Outside `core`, 19 names are gone; each was renamed, replaced or deleted as described below. No test was lost in a move.
 
 ## Weaker
 
