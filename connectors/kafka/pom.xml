@@ -7,26 +7,17 @@
   <parent>
     <groupId>dev.catchup</groupId>
     <artifactId>catchup-parent</artifactId>
-    <version>0.4.0-SNAPSHOT</version>
+    <version>0.3.0-SNAPSHOT</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
   <artifactId>catchup-connector-kafka</artifactId>
   <description>Kafka connector</description>
 
-  <properties>
-    <!-- Each fork has brokers of its own, and mostly waits for them. -->
-    <forkCount>2</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.catchup</groupId>
       <artifactId>catchup-spi</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.catchup</groupId>
-      <artifactId>catchup-connector-support</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
@@ -39,10 +30,6 @@
     <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.avro</groupId>
@@ -89,10 +76,6 @@
 
   <build>
     <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-      </plugin>
       <!-- Shares the test fixtures with integration-tests. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
@@ -107,16 +90,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <properties>
-            <!-- Applies to the methods of the classes that declare @Execution(CONCURRENT). -->
-            <configurationParameters>
-              junit.jupiter.execution.parallel.enabled=true
-              junit.jupiter.execution.parallel.mode.classes.default=same_thread
-              junit.jupiter.execution.parallel.config.strategy=fixed
-              junit.jupiter.execution.parallel.config.fixed.parallelism=4
-              junit.jupiter.execution.parallel.config.fixed.max-pool-size=4
-            </configurationParameters>
-          </properties>
+          <!-- Each class has brokers of its own, and mostly waits for them. -->
+          <forkCount>2</forkCount>
         </configuration>
       </plugin>
     </plugins>

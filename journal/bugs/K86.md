@@ -2,7 +2,7 @@
 
 - IDs: K86
 - Status: not a bug
-- Test: BacklogReadTest.chargesHeadersToReadBudget
+- Test: BacklogCases.chargesHeadersToReadBudget
 
 A model-run measurement found it ([write-latency.md](../write-latency.md#pacing)).
 

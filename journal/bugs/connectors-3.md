@@ -2,7 +2,7 @@
 
 - IDs: connectors-3
 - Status: fixed
-- Test: ResumptionTest.keepsHistoryWhoseLastCommitWasOnDroppedPartition
+- Test: the fault case `restart-after-dropped-partition`
 
 Found by a model-run test of an unreleased fix. The history was lost, so a lagging subscriber was `UNKNOWN`.
 

@@ -2,7 +2,7 @@
 
 - IDs: kafka-8
 - Status: fixed
-- Test: ReplicatedTopicTest.expectsCompactionOfOldTimestampsDespiteMinimumLag
+- Test: ReplicatedTopicCases.expectsCompactionOfOldTimestampsDespiteMinimumLag
 
 A model-run test backfilled a topic that has `min.compaction.lag.ms` with old event times. A lagging copy was `stale`.
 

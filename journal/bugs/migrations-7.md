@@ -2,7 +2,7 @@
 
 - IDs: migrations-7
 - Status: fixed
-- Test: ReleasedVersionTest.nodeStatesAVersionThatNoReleaseHad
+- Test: the fault case `release-version`
 
 A model-run test upgraded some nodes from 73584b5f, and `catchup nodes` showed one version and no problem.
 

@@ -2,14 +2,12 @@
 
 - IDs: network-1
 - Status: fixed
-- Test: MovedKeyTest.keepsFindingOfExtraRowAcrossRescanWhileOtherShardIsUnavailable
+- Test: the fault case `unreachable-shard-closes-finding`
 
 Found by a model-run test of 73584b5f. The finding closed as `repaired` while the row was still served.
 
 **Cause.** A rescan forgot all placements, and a failed lookup left the row in no shard.
 
-**Fix.** The placement by evidence of [kafka-1](kafka-1.md) covers it. 
+**Fix.** The placement by evidence of [kafka-1](kafka-1.md) covers it. It has no unit test of its own.
 
 **Cost.** None.
-
-**Since then.** The [merged versions](../merged-versions.md) have replaced the placement, and this fix with it. The test checks the same behavior.

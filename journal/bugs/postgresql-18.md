@@ -2,7 +2,7 @@
 
 - IDs: postgresql-18
 - Status: fixed
-- Test: SourceEventTest.readsSchemaOnceForManyPartitions
+- Test: ServerEventVerdictTest.readsSchemaOnceForManyPartitions
 
 Found by a model-run test of 73584b5f. A table of 2,500 partitions never had a stable verdict.
 

@@ -2,18 +2,12 @@ package dev.catchup.agent;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.catchup.spi.Copy;
+import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopyReader.ScrubStep;
+import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
-import dev.catchup.spi.ShardId;
-import dev.catchup.spi.copy.Copy;
-import dev.catchup.spi.copy.CopyBatch;
-import dev.catchup.spi.copy.CopyReader;
-import dev.catchup.spi.copy.KeyListing;
-import dev.catchup.spi.copy.RecordLookup;
-import dev.catchup.spi.copy.ResumableCopy;
-import dev.catchup.spi.copy.Scrub;
-import dev.catchup.spi.copy.Visibility;
-import dev.catchup.spi.copy.Watermark;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -23,7 +17,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -33,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A store that is the list of its own changes. */
-public final class InMemoryCopy implements Copy, ResumableCopy {
+public final class InMemoryCopy implements Copy {
   private sealed interface Change {
     int shard();
   }
@@ -42,7 +35,7 @@ public final class InMemoryCopy implements Copy, ResumableCopy {
 
   private record Delete(int shard, String key) implements Change {}
 
-  private record Claim(int shard, long position) implements Change {}
+  private record Watermark(int shard, long position) implements Change {}
 
   private final List<Change> changes = Collections.synchronizedList(new ArrayList<>());
   private final Queue<Change> unscrubbedChanges = new ConcurrentLinkedQueue<>();
@@ -71,7 +64,7 @@ public final class InMemoryCopy implements Copy, ResumableCopy {
   }
 
   public void setWatermark(int shard, long position) {
-    changes.add(new Claim(shard, position));
+    changes.add(new Watermark(shard, position));
   }
 
   /** Forgets the newest changes, as a restore from a backup does. */
@@ -85,70 +78,62 @@ public final class InMemoryCopy implements Copy, ResumableCopy {
   }
 
   @Override
-  public boolean hasSharedWatermark() {
-    return false;
-  }
-
-  @Override
-  public CopyReader openReader(Set<ShardId> shards, RowHasher hasher) {
+  public CopyReader openReader(Set<Integer> shards, RowHasher hasher) {
     readerCount.incrementAndGet();
-    return new StoreReader(shards, hasher);
+    return new Reader(shards, hasher);
   }
 
   @Override
-  public CopyReader resumeReader(Set<ShardId> shards, RowHasher hasher, DataInput checkpoint)
+  public CopyReader resumeReader(Set<Integer> shards, RowHasher hasher, DataInput checkpoint)
       throws IOException {
     readerCount.incrementAndGet();
-    StoreReader reader = new StoreReader(shards, hasher);
+    Reader reader = new Reader(shards, hasher);
     int nextIndex = checkpoint.readInt();
     reader.nextIndex = nextIndex <= changes.size() ? nextIndex : 0;
     return reader;
   }
 
-  private final class StoreReader
-      implements CopyReader, Scrub, KeyListing, RecordLookup, ResumableCopy.Reader {
+  private final class Reader implements CopyReader {
     private final Set<Integer> shards;
     private final RowHasher hasher;
     private int nextIndex;
 
-    StoreReader(Set<ShardId> shards, RowHasher hasher) {
-      this.shards = ShardId.listNumbers(shards);
+    Reader(Set<Integer> shards, RowHasher hasher) {
+      this.shards = shards;
       this.hasher = hasher;
     }
 
     @Override
-    public Visibility poll(CopyBatch batch, Duration maxWait) throws IOException {
+    public void readChanges(CopySink sink) throws IOException {
       accessCount.incrementAndGet();
       if (isUnreadable) {
         throw new IOException("permission denied");
       }
       if (nextIndex == 0) {
-        batch.getShards().forEach(CopyBatch.Shard::reset);
+        shards.forEach(sink::resetShard);
       }
       for (; nextIndex < changes.size(); nextIndex++) {
         if (shards.contains(changes.get(nextIndex).shard())) {
-          deliverChange(batch, changes.get(nextIndex));
+          deliverChange(sink, changes.get(nextIndex));
         }
       }
       readListener.run();
-      return new Visibility(Visibility.Delay.NONE, OptionalLong.empty(), false, reorderingWindow);
     }
 
     @Override
-    public Duration estimateRescanDuration(long recordCount) {
-      return Duration.ZERO;
+    public Duration getReorderingWindow() {
+      return reorderingWindow;
     }
 
     @Override
-    public Scrub.Step scrubStorage(long maxByteCount) {
+    public ScrubStep scrubStorage(long maxByteCount) {
       accessCount.incrementAndGet();
       Stream.generate(unscrubbedChanges::poll).takeWhile(Objects::nonNull).forEach(changes::add);
-      return new Scrub.Step(1, 1, !isScrubStalled);
+      return new ScrubStep(1, 1, !isScrubStalled);
     }
 
     @Override
-    public void listKeys(ShardId id, Consumer<byte[]> consumer) {
-      int shard = id.number();
+    public void listKeys(int shard, Consumer<byte[]> consumer) {
       for (Change change : List.copyOf(changes)) {
         if (change instanceof Put put && put.shard() == shard) {
           consumer.accept(put.key().getBytes(UTF_8));
@@ -157,8 +142,7 @@ public final class InMemoryCopy implements Copy, ResumableCopy {
     }
 
     @Override
-    public List<RowFields> readRecord(ShardId id, byte[] key) {
-      int shard = id.number();
+    public List<RowFields> readRecord(int shard, byte[] key) {
       String name = new String(key, UTF_8);
       List<RowFields> rows = List.of();
       for (Change change : List.copyOf(changes)) {
@@ -184,17 +168,16 @@ public final class InMemoryCopy implements Copy, ResumableCopy {
     @Override
     public void close() {}
 
-    private void deliverChange(CopyBatch batch, Change change) {
+    private void deliverChange(CopySink sink, Change change) {
       deliveredCount.incrementAndGet();
-      if (change instanceof Claim && !storesWatermarks) {
+      if (change instanceof Watermark && !storesWatermarks) {
         return;
       }
       switch (change) {
-        case Claim(int shard, long position) ->
-            batch.getShard(shard).setWatermark(Watermark.of(position));
+        case Watermark(int shard, long position) -> sink.setWatermark(shard, position);
         case Delete(int shard, String name) -> {
           byte[] key = name.getBytes(UTF_8);
-          batch.getShard(shard).deleteRecord(hasher.hashKey(key, 0, key.length));
+          sink.deleteRecord(shard, hasher.hashKey(key, 0, key.length));
         }
         case Put(int shard, String name, String document, long position) -> {
           byte[] key = name.getBytes(UTF_8);
@@ -204,7 +187,7 @@ public final class InMemoryCopy implements Copy, ResumableCopy {
                   .createJsonRowHasher("_position", new BitSet())
                   .hashRow(json, 0, json.length)
                   .hash();
-          batch.getShard(shard).putRecord(hasher.hashKey(key, 0, key.length), position, rowHash);
+          sink.putRecord(shard, hasher.hashKey(key, 0, key.length), position, rowHash);
         }
       }
     }

@@ -4,22 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
 import dev.catchup.spi.InvalidKeyException;
-import dev.catchup.spi.ShardId;
-import dev.catchup.spi.source.DocumentLookup;
-import dev.catchup.spi.source.Head;
-import dev.catchup.spi.source.KeyFormat;
-import dev.catchup.spi.source.LogRetention;
-import dev.catchup.spi.source.ResumePoint;
-import dev.catchup.spi.source.Source;
-import dev.catchup.spi.source.SourceBatch;
-import dev.catchup.spi.source.SourceEvent;
-import dev.catchup.spi.source.SourceReader;
-import dev.catchup.spi.source.Suspendable;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -32,9 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /** A log per shard, in which the position of an entry is its index. */
-public final class InMemorySource implements Source, DocumentLookup, KeyFormat, LogRetention {
-  private interface SuspendableReader extends SourceReader, Suspendable {}
-
+public final class InMemorySource implements Source {
   /** The reader names for which {@link #dropDurableReader} has failed. */
   final List<String> dropRequests = new CopyOnWriteArrayList<>();
 
@@ -63,15 +55,13 @@ public final class InMemorySource implements Source, DocumentLookup, KeyFormat, 
 
   @Override
   public SourceReader openReader(
-      String readerName, Set<ShardId> shards, Map<ShardId, ResumePoint> resumePoints) {
+      String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
     Map<Integer, Integer> nextPositions = new HashMap<>();
-    resumePoints.forEach(
-        (shard, point) -> nextPositions.put(shard.number(), (int) point.position() + 1));
-    Set<Integer> activeShards = ShardId.listNumbers(shards);
-    return new SuspendableReader() {
+    resumePoints.forEach((shard, point) -> nextPositions.put(shard, (int) point.position() + 1));
+    Set<Integer> activeShards = new HashSet<>(shards);
+    return new SourceReader() {
       @Override
-      public void poll(SourceBatch batch, Duration maxWait, Duration readTimeout)
-          throws IOException {
+      public void readEntries(SourceSink sink, Duration timeout) throws IOException {
         readCount.incrementAndGet();
         if (isUnreachable) {
           throw new IOException("connection refused");
@@ -81,24 +71,23 @@ public final class InMemorySource implements Source, DocumentLookup, KeyFormat, 
         }
         for (int shard : activeShards) {
           if (nextPositions.putIfAbsent(shard, 0) == null) {
-            batch.getShard(shard).addEvent(new SourceEvent.HistoryStart("history", 0));
+            sink.beginHistory(shard, "history", 0);
           }
-          nextPositions.put(shard, deliverEntries(batch, shard, nextPositions.get(shard)));
+          nextPositions.put(shard, deliverEntries(sink, shard, nextPositions.get(shard)));
         }
       }
 
       @Override
-      public Set<ShardId> suspendShards(Set<ShardId> candidates) {
-        Set<ShardId> suspended = canSuspendShards ? candidates : Set.of();
-        activeShards.removeAll(ShardId.listNumbers(suspended));
+      public Set<Integer> suspendShards(Set<Integer> candidates) {
+        Set<Integer> suspended = canSuspendShards ? candidates : Set.of();
+        activeShards.removeAll(suspended);
         return suspended;
       }
 
       @Override
-      public void resumeShards(Map<ShardId, ResumePoint> points) {
-        points.forEach(
-            (shard, point) -> nextPositions.put(shard.number(), (int) point.position() + 1));
-        activeShards.addAll(ShardId.listNumbers(points.keySet()));
+      public void resumeShards(Map<Integer, ResumePoint> points) {
+        points.forEach((shard, point) -> nextPositions.put(shard, (int) point.position() + 1));
+        activeShards.addAll(points.keySet());
       }
 
       @Override
@@ -107,13 +96,14 @@ public final class InMemorySource implements Source, DocumentLookup, KeyFormat, 
   }
 
   @Override
-  public Optional<byte[]> readDocument(ShardId shard, byte[] key, long position) {
-    return Optional.ofNullable(getLog(shard.number()).get((int) position).document())
+  public Optional<byte[]> readDocument(int shard, byte[] key, long position) {
+    return Optional.ofNullable(getLog(shard).get((int) position).document())
         .map(document -> document.getBytes(UTF_8));
   }
 
   /** Keys are in lower case, and have no comma. */
-  private static byte[] normalizeKey(String typedKey) {
+  @Override
+  public byte[] normalizeKey(String typedKey) {
     if (typedKey.contains(",")) {
       throw new InvalidKeyException("a key has one column");
     }
@@ -122,17 +112,14 @@ public final class InMemorySource implements Source, DocumentLookup, KeyFormat, 
 
   /** The keys of {@link #caseSensitiveShard} keep their case. */
   @Override
-  public Map<ShardId, byte[]> normalizeKey(Set<ShardId> shards, String typedKey)
+  public Map<Integer, byte[]> normalizeKey(Set<Integer> shards, String typedKey)
       throws IOException {
     if (failsNormalization) {
       throw new IOException("too many connections");
     }
     return Maps.toMap(
         shards,
-        shard ->
-            shard.number() == caseSensitiveShard
-                ? typedKey.getBytes(UTF_8)
-                : normalizeKey(typedKey));
+        shard -> shard == caseSensitiveShard ? typedKey.getBytes(UTF_8) : normalizeKey(typedKey));
   }
 
   @Override
@@ -146,58 +133,31 @@ public final class InMemorySource implements Source, DocumentLookup, KeyFormat, 
   }
 
   @Override
-  public List<Map<String, String>> splitKeys(ShardId shard, List<String> keys) {
+  public List<Map<String, String>> splitKeys(List<String> keys) {
     return keys.stream().map(key -> Map.of("id", key)).toList();
   }
 
-  private int deliverEntries(SourceBatch batch, int shard, int firstPosition) {
+  private int deliverEntries(SourceSink sink, int shard, int firstPosition) {
     long requestedNanos = System.nanoTime();
     int endPosition = getLog(shard).size();
     for (int position = firstPosition; position < endPosition; position++) {
       Entry entry = getLog(shard).get(position);
       deliveredCount.incrementAndGet();
-      batch
-          .getShard(shard)
-          .appendEntry(
-              position,
-              entry.key().getBytes(UTF_8),
-              entry.document() == null ? null : entry.document().getBytes(UTF_8),
-              entry.timeMillis());
+      sink.appendEntry(
+          shard,
+          position,
+          entry.key().getBytes(UTF_8),
+          entry.document() == null ? null : entry.document().getBytes(UTF_8),
+          entry.timeMillis());
     }
     if (reportsHead.getAsBoolean()) {
-      batch.getShard(shard).addEvent(new Head(endPosition - 1L, requestedNanos, "", List.of()));
+      sink.markSynchronized(shard, endPosition - 1L, requestedNanos, "");
     }
     return endPosition;
   }
 
   private List<Entry> getLog(int shard) {
     return logs.computeIfAbsent(shard, _ -> Collections.synchronizedList(new ArrayList<>()));
-  }
-
-  @Override
-  public SourceReader openBackfillReader(String readerName, Set<ShardId> shards) {
-    return openReader(readerName, shards, Map.of());
-  }
-
-  @Override
-  public Optional<String> maintainDurableReader(String readerName) {
-    return Optional.empty();
-  }
-
-  @Override
-  public boolean dropDurableResource(String resourceId) {
-    return false;
-  }
-
-  @Override
-  public SourceReader openDurableReader(
-      String readerName, Set<ShardId> shards, Map<ShardId, ResumePoint> resumePoints) {
-    return openReader(readerName, shards, resumePoints);
-  }
-
-  @Override
-  public boolean hasSameDocumentForm(ResumePoint first, ResumePoint second) {
-    return true;
   }
 
   @Override

@@ -46,16 +46,6 @@ class ProjectionSamplerTest {
   }
 
   @Test
-  void listsFieldsThatOnlyCorrectRecordsOfTheCopyHave() throws IOException {
-    applyWrite("correct", DOCUMENT, DOCUMENT.replace("}", ", \"tags\": []}"));
-
-    SampleResult result = sampleCopy();
-
-    assertThat(result.recordCountsByDifference()).isEmpty();
-    assertThat(result.notes()).contains("Not compared: tags.");
-  }
-
-  @Test
   void reportsFilterAndTypeMistakesWithoutContents() throws IOException {
     applyWrite("excluded", ARCHIVED, ARCHIVED);
     applyWrite("absent", DOCUMENT, null);
@@ -220,8 +210,7 @@ class ProjectionSamplerTest {
     return ProjectionSampler.sampleCopy(
         new ClusterConfig(
             "test", 1, AuditConfig.DEFAULT, List.of(), sourceConfig, List.of(view), List.of()),
-        new CopyConfig(
-            "view", shards, "memory", null, copy, "memory", "memory", null, storage, null),
+        new CopyConfig("view", shards, "memory", null, copy, "memory", "memory", null, storage),
         0,
         readTimeout);
   }

@@ -1,36 +1,28 @@
 package dev.catchup.config;
 
-import dev.catchup.config.store.ServerGroup;
-import dev.catchup.spi.source.SchemalessSource;
-import dev.catchup.spi.source.Source;
+import dev.catchup.spi.Source;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The store whose log every view follows.
  *
  * @param agentsPerShard at most the number of source agents
- * @param singleSource null if the file lists {@code servers}
  * @param signature equal in two configurations if and only if the connector, its options and the
  *     shard count are; reveals no option value
  * @param contentSignature like {@code signature}, without the shard count and the options that only
  *     give access
  * @param servers empty unless the file lists them; each then has its own signatures
- * @param tableNames by shard number; empty unless the shards are tables
  */
 public record SourceConfig(
     String connector,
     int shardCount,
     int agentsPerShard,
-    @Nullable Source singleSource,
+    Source source,
     String signature,
     String contentSignature,
     boolean hasCrossShardEntries,
     Scope scope,
-    List<SourceServer> servers,
-    Map<Integer, String> tableNames) {
+    List<SourceServer> servers) {
   /** Which records the audit covers if the log was trimmed before an agent read it. */
   public enum Scope {
     /** All of them, so the status is then UNKNOWN. */
@@ -41,16 +33,12 @@ public record SourceConfig(
 
   public SourceConfig {
     servers = List.copyOf(servers);
-    tableNames = Map.copyOf(tableNames);
   }
 
-  /** See {@link SchemalessSource#withColumns}. */
+  /** See {@link Source#withColumns}. */
   SourceConfig withColumns() {
-    Source stating =
-        singleSource instanceof SchemalessSource schemaless
-            ? schemaless.withColumns()
-            : singleSource;
-    return Objects.equals(stating, singleSource)
+    Source stating = source.withColumns();
+    return stating.equals(source)
         ? this
         : new SourceConfig(
             connector,
@@ -61,8 +49,7 @@ public record SourceConfig(
             contentSignature,
             hasCrossShardEntries,
             scope,
-            servers,
-            tableNames);
+            servers);
   }
 
   /** Describes a source whose shards are independent. */
@@ -77,20 +64,13 @@ public record SourceConfig(
         signature,
         false,
         Scope.COMPLETE,
-        List.of(),
-        Map.of());
+        List.of());
   }
 
   /** Returns the parts of the source that need a reader each. */
   public List<SourceServer> listParts() {
     return servers.isEmpty()
-        ? List.of(
-            new SourceServer(
-                "", ShardSet.ofCount(shardCount), Objects.requireNonNull(singleSource), "", ""))
+        ? List.of(new SourceServer("", ShardSet.ofCount(shardCount), source, "", ""))
         : servers;
-  }
-
-  public ServerGroup getServerGroup() {
-    return new ServerGroup(listParts());
   }
 }

@@ -5,8 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.config.FakeConnectors.LogSource;
-import dev.catchup.spi.ShardId;
-import dev.catchup.spi.source.Source;
+import dev.catchup.spi.Source;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +29,7 @@ class ConnectorOptionsTest {
             "{topic: 1.10, batch_size: 1_000, secure: true, timeout: 2m, servers: [a, b],"
                 + " properties: {retries: 3}}");
 
-    assertThat(source.singleSource())
+    assertThat(source.source())
         .isEqualTo(
             new LogSource(
                 "1.10",
@@ -48,7 +47,7 @@ class ConnectorOptionsTest {
     SourceConfig source =
         loadSource("{topic: a, servers: ['x${file:secret.txt}', '${env:PATH}', '$${env:PATH}']}");
 
-    assertThat(((LogSource) source.singleSource()).servers())
+    assertThat(((LogSource) source.source()).servers())
         .containsExactly("xpa$$word", System.getenv("PATH"), "${env:PATH}");
     assertThat(source.signature()).doesNotContain("pa$$word");
   }
@@ -57,7 +56,7 @@ class ConnectorOptionsTest {
   void keepsQuotedAndEscapedText() throws IOException {
     SourceConfig source = loadSource("{topic: a, servers: ['“a\u00A0b', '$${PATH}', '${key}']}");
 
-    assertThat(((LogSource) source.singleSource()).servers())
+    assertThat(((LogSource) source.source()).servers())
         .containsExactly("“a\u00A0b", "${PATH}", "${key}");
   }
 
@@ -77,9 +76,9 @@ class ConnectorOptionsTest {
 
     assertThatThrownBy(() -> ConfigLoader.load(file, "source-0"::equals))
         .isInstanceOf(ConfigException.class);
-    Source source = ConfigLoader.load(file, "copy-0"::equals).source().singleSource();
+    Source source = ConfigLoader.load(file, "copy-0"::equals).source().source();
     assertThatIOException()
-        .isThrownBy(() -> source.openReader("copy-0", Set.of(ShardId.of(0)), Map.of()))
+        .isThrownBy(() -> source.openReader("copy-0", Set.of(0), Map.of()))
         .withMessageEndingWith("absent.txt: no such file");
   }
 

@@ -18,7 +18,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /** Polls every configured copy agent twice per audit round, spread evenly over the interval. */
 final class Collector implements AutoCloseable {
@@ -26,7 +25,6 @@ final class Collector implements AutoCloseable {
   private final SharedState state;
   private final ReachedAgents reachedAgents;
   private final Runnable onPendingChanges;
-  private final BooleanSupplier isLeader;
   private final ScheduledExecutorService scheduler =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("collector").daemon().factory());
@@ -37,9 +35,7 @@ final class Collector implements AutoCloseable {
       Transport transport,
       SharedState state,
       ReachedAgents reachedAgents,
-      Runnable onPendingChanges,
-      BooleanSupplier isLeader) {
-    this.isLeader = isLeader;
+      Runnable onPendingChanges) {
     this.reachedAgents = reachedAgents;
     this.transport = transport;
     this.state = state;
@@ -61,13 +57,7 @@ final class Collector implements AutoCloseable {
         pollers.put(
             agent.name(),
             new AgentPoller(
-                agent.name(),
-                agent.address(),
-                transport,
-                state,
-                reachedAgents,
-                onPendingChanges,
-                isLeader));
+                agent.name(), agent.address(), transport, state, reachedAgents, onPendingChanges));
       }
     }
     obsolete.values().forEach(AgentPoller::close);

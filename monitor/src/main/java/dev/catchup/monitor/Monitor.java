@@ -72,7 +72,9 @@ public final class Monitor implements AutoCloseable {
             state, checkpointer.getRestoredLagOnsets(), checkpointer.getRestoredTimeMillis());
     nodeEndpoint = replicaContext.nodeEndpoint;
     nodes = new NodeRegistry(initialConfig, node.name(), nodeEndpoint, transport);
-    OperatorContext operator = new OperatorContext(config::get, state, log, agents, transport);
+    OperatorContext operator =
+        new OperatorContext(
+            config::get, state, log, agents, transport, nodes::hasFirstReleaseMonitor);
     try {
       apiServer = ApiServer.start(node, config::get, state, log, lagRecorder, nodes, operator);
     } catch (IOException | RuntimeException e) {
@@ -81,10 +83,9 @@ public final class Monitor implements AutoCloseable {
       log.close();
       throw e;
     }
-    proposer = Proposer.start(state, log);
+    proposer = Proposer.start(state, log, nodes::hasFirstReleaseMonitor);
     collector =
-        new Collector(
-            transport, state, replicaContext.reachedAgents, proposer::signalChange, log::isLeader);
+        new Collector(transport, state, replicaContext.reachedAgents, proposer::signalChange);
     collector.applyConfig(initialConfig);
     checkpointer.start(lagRecorder::listLagOnsets);
     throttlePublisher = ThrottlePublisher.start(operator);
@@ -168,10 +169,6 @@ public final class Monitor implements AutoCloseable {
                     agent == null ? Assignment.NO_OWNER : agent.name());
               });
     }
-    return new Settings(
-        config.audit().maxVerdictAge(),
-        maxLagByView,
-        owners,
-        new TreeMap<>(config.source().tableNames()));
+    return new Settings(config.audit().maxVerdictAge(), maxLagByView, owners);
   }
 }

@@ -114,8 +114,7 @@ final class KeyStateCodec {
           .addKinds(state.kind().ordinal())
           .addPositions(state.position())
           .addPreviousDistances(state.position() - state.previousPosition())
-          .addTraitMasks(state.traitMask())
-          .addDueContentHashes(state.dueContentHash());
+          .addTraitMasks(state.traitMask());
     }
     return proto.build();
   }
@@ -145,8 +144,7 @@ final class KeyStateCodec {
               getConstant(KINDS, proto.getKinds(index)),
               proto.getPositions(index),
               proto.getPositions(index) - proto.getPreviousDistances(index),
-              proto.getTraitMasks(index),
-              index < proto.getDueContentHashesCount() ? proto.getDueContentHashes(index) : 0));
+              proto.getTraitMasks(index)));
     }
     return states;
   }

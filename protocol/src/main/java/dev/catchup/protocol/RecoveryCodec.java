@@ -60,7 +60,6 @@ public final class RecoveryCodec {
         .setPosition(encodePosition(record.position()))
         .setLastFindingId(record.lastFindingId())
         .putAllMemberAddresses(record.memberAddresses())
-        .setIsFromDisk(record.isFromDisk())
         .build();
   }
 
@@ -68,8 +67,7 @@ public final class RecoveryCodec {
     return new WitnessRecord(
         decodePosition(proto.getPosition()),
         proto.getLastFindingId(),
-        proto.getMemberAddressesMap(),
-        proto.getIsFromDisk());
+        proto.getMemberAddressesMap());
   }
 
   public static LogPosition decodePosition(LogPositionProto proto) {

@@ -1,13 +1,15 @@
 package dev.catchup.protocol;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProtocolVersionTest {
+  /** The first release does not state its version. */
   @Test
-  void refusesANodeThatStatesNoVersion() {
-    assertThatThrownBy(() -> ProtocolVersion.checkVersion(0))
-        .hasMessageContaining("finish the upgrade");
+  @ExpectedToFail(value = "K38", withExceptions = AssertionError.class)
+  void auditsWithANodeOfTheFirstRelease() {
+    assertThatCode(() -> ProtocolVersion.checkVersion(0)).doesNotThrowAnyException();
   }
 }

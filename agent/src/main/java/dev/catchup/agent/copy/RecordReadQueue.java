@@ -1,8 +1,7 @@
 package dev.catchup.agent.copy;
 
+import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.RowFields;
-import dev.catchup.spi.ShardId;
-import dev.catchup.spi.copy.RecordLookup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -46,12 +45,12 @@ final class RecordReadQueue {
   }
 
   /** Runs on the store's thread. */
-  void runReads(RecordLookup lookup) {
+  void runReads(CopyReader reader) {
     long deadlineNanos = System.nanoTime() + SLICE_DURATION.toNanos();
     Read read;
     while (deadlineNanos - System.nanoTime() > 0 && (read = reads.poll()) != null) {
       try {
-        read.result().complete(lookup.readRecord(ShardId.of(read.shard()), read.key()));
+        read.result().complete(reader.readRecord(read.shard(), read.key()));
       } catch (IOException | RuntimeException e) {
         read.result().completeExceptionally(e);
       }

@@ -7,8 +7,8 @@ import dev.catchup.protocol.Transport;
 import dev.catchup.protocol.v1.AuditRequest;
 import dev.catchup.protocol.v1.AuditResponse;
 import dev.catchup.protocol.v1.AuditServiceGrpc;
-import dev.catchup.protocol.v1.KeysRequest;
-import dev.catchup.protocol.v1.KeysResponse;
+import dev.catchup.protocol.v1.KeyLookupRequest;
+import dev.catchup.protocol.v1.KeyLookupResponse;
 import io.grpc.ManagedChannel;
 import java.time.Duration;
 import java.util.Map;
@@ -37,8 +37,8 @@ class SourceAgentClient {
   }
 
   /** Throws {@link io.grpc.StatusRuntimeException} if the call fails. */
-  KeysResponse readKeys(AgentConfig agent, KeysRequest request, Duration timeout) {
-    return createStub(agent, timeout).readKeys(request);
+  KeyLookupResponse locateKeys(AgentConfig agent, KeyLookupRequest request, Duration timeout) {
+    return createStub(agent, timeout).locateKeys(request);
   }
 
   private AuditServiceGrpc.AuditServiceBlockingStub createStub(

@@ -1,13 +1,16 @@
 package dev.catchup.agent.copy;
 
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
-import dev.catchup.agent.checkpoint.StateIdentity;
-import dev.catchup.agent.copy.feed.CopyFeed;
-import dev.catchup.agent.migration.ReleasedBindings;
+import dev.catchup.config.CopyConfig;
 import dev.catchup.core.report.Problem;
+import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.RowHasher;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when the checkpoints of one store are loaded and written. */
@@ -20,51 +23,54 @@ final class StoreCheckpoints {
   private final CheckpointDirectory directory;
   private final IndexCheckpoint indexes;
   private final GapCheckpoint gaps;
+  private final Set<Integer> shardNumbers;
 
   /** If present, it fills the indexes, which are then not saved. */
-  private final @Nullable SharedCopy sharedCopy;
+  private final @Nullable RecordPlacer placer;
 
   private boolean hasLoaded;
 
   StoreCheckpoints(
       CheckpointDirectory directory,
-      StateIdentity identity,
-      long legacyFingerprint,
+      GapBinding gapBinding,
+      long hashSeed,
+      String hashRevision,
       Map<Integer, AuditedShard> shards,
-      @Nullable SharedCopy sharedCopy) {
+      @Nullable RecordPlacer placer) {
     this.directory = directory;
-    this.sharedCopy = sharedCopy;
-
+    this.placer = placer;
+    shardNumbers = shards.keySet();
+    Set<Integer> sortedNumbers = new TreeSet<>(shards.keySet());
+    String binding = List.of(gapBinding.identity(), hashSeed, sortedNumbers).toString();
     indexes =
-        new IndexCheckpoint(
-            directory.openFileByBinding("copy", ReleasedBindings.listIndexBindings(identity)),
-            shards);
+        new IndexCheckpoint(directory.openFileByBinding("copy", binding + hashRevision), shards);
     gaps =
         new GapCheckpoint(
-            directory.openFileByBinding(
-                "gaps", ReleasedBindings.listGapBindings(identity, legacyFingerprint)),
+            directory.openFileByBinding("gaps", gapBinding.formatBinding() + sortedNumbers),
+            directory.openFileByBinding("gaps", binding),
             shards);
   }
 
   /** Only the first reader resumes, so that a failing store does not cause a load per attempt. */
-  void openFeed(CopyFeed feed) throws IOException {
+  CopyReader openReader(CopyConfig config, RowHasher hasher) throws IOException {
+    CopyReader reader = null;
     if (!hasLoaded) {
       hasLoaded = true;
       gaps.restoreTables();
-      if (sharedCopy == null) {
-        indexes.resumeFeed(feed);
+      if (placer == null) {
+        reader = indexes.resumeReader(config, hasher);
+      } else {
+        placer.getOverwrittenVersions().restoreVersions(shardNumbers);
       }
     }
-    if (!feed.isOpen()) {
-      feed.openReader();
-    }
+    return reader != null ? reader : config.copy().openReader(config.shards(), hasher);
   }
 
-  void readChanges(CopyFeed feed) throws IOException {
-    if (sharedCopy == null) {
-      indexes.readChanges(feed);
+  void readChanges(CopyReader reader) throws IOException {
+    if (placer == null) {
+      indexes.readChanges(reader);
     } else {
-      sharedCopy.readChanges(feed);
+      placer.readChanges(reader);
     }
   }
 
@@ -74,16 +80,18 @@ final class StoreCheckpoints {
     return problem == null ? null : new Failure(problem, directory.getFailureNanos());
   }
 
-  void continueWriting(CopyFeed feed) {
+  void continueWriting(CopyReader reader) {
     gaps.writeIfDue(directory.getShortInterval());
-    if (sharedCopy == null) {
-      indexes.continueWriting(feed, directory.computeInterval(), SLICE_TIMEOUT);
+    if (placer == null) {
+      indexes.continueWriting(reader, directory.computeInterval(), SLICE_TIMEOUT);
+    } else {
+      placer.getOverwrittenVersions().writeIfDue(directory.getShortInterval());
     }
   }
 
-  void writeFinal(CopyFeed feed) {
-    if (sharedCopy == null) {
-      indexes.writeShards(feed, FINAL_TIMEOUT);
+  void writeFinal(CopyReader reader) {
+    if (placer == null) {
+      indexes.writeShards(reader, FINAL_TIMEOUT);
     }
   }
 
@@ -94,8 +102,8 @@ final class StoreCheckpoints {
   void close() {
     gaps.close();
     indexes.close();
-    if (sharedCopy != null) {
-      sharedCopy.close();
+    if (placer != null) {
+      placer.getOverwrittenVersions().close();
     }
   }
 }

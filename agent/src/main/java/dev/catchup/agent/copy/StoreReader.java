@@ -2,22 +2,15 @@ package dev.catchup.agent.copy;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
-import dev.catchup.agent.copy.feed.CopyFeed;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.protocol.SchemaCodec;
-import dev.catchup.spi.IdleMaintenance;
+import dev.catchup.spi.CopyReader;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
-import dev.catchup.spi.ShardId;
 import dev.catchup.spi.SourceSchema;
-import dev.catchup.spi.copy.FieldStorage;
-import dev.catchup.spi.copy.KeyListing;
-import dev.catchup.spi.copy.Scrub;
-import dev.catchup.spi.copy.TypedStorage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -39,7 +32,7 @@ final class StoreReader {
   private final RateLimiter scrubLimiter;
   private final Runnable firstScrubListener;
   private final RecordReadQueue recordReads = new RecordReadQueue();
-  private final CopyFeed feed;
+  private @Nullable CopyReader reader;
   private volatile @Nullable Scrubber scrubber;
 
   /** The source's schemas by shard as source agents last stated them, and as the last read used. */
@@ -58,7 +51,6 @@ final class StoreReader {
     this.firstScrubListener = firstScrubListener;
     this.config = config;
     this.hasher = hasher;
-    feed = new CopyFeed(config, config.shards(), hasher);
     this.checkpoints = checkpoints;
     this.schedule = schedule;
     this.scrubLimiter = scrubLimiter;
@@ -69,11 +61,11 @@ final class StoreReader {
    */
   ReadTime readChanges() throws IOException {
     ReadTime readTime =
-        scrubber == null
-            ? new ReadTime(System.nanoTime(), OptionalLong.empty())
-            : scrubber.createReadTime();
-    if (!feed.isOpen()) {
-      checkpoints.openFeed(feed);
+        new ReadTime(
+            System.nanoTime(),
+            scrubber == null ? OptionalLong.empty() : scrubber.getCheckedNanos());
+    if (reader == null) {
+      reader = checkpoints.openReader(config, hasher);
     }
     if (!appliedSchemas.equals(receivedSchemas)) {
       appliedSchemas = new TreeMap<>(receivedSchemas);
@@ -81,15 +73,11 @@ final class StoreReader {
           Map.copyOf(Maps.transformValues(appliedSchemas, SchemaCodec::computeFingerprint));
     }
     if (!appliedSchemas.isEmpty()) {
-      feed.setSourceSchemas(appliedSchemas);
+      reader.setSourceSchemas(appliedSchemas);
     }
-    checkpoints.readChanges(feed);
-    Optional<Scrub> scrub = feed.findCapability(Scrub.class);
-    if (scrub.isEmpty()) {
-      schedule.recordFailure(
-          "connector '%s' cannot check its storage".formatted(config.connector()));
-    } else if (scrubber == null) {
-      scrubber = new Scrubber(scrub.get(), schedule, scrubLimiter, firstScrubListener);
+    checkpoints.readChanges(reader);
+    if (scrubber == null) {
+      scrubber = new Scrubber(reader, schedule, scrubLimiter, firstScrubListener);
       scrubber.start();
     }
     return readTime;
@@ -105,19 +93,14 @@ final class StoreReader {
     return schemaFingerprints;
   }
 
-  Map<ShardId, List<FieldStorage>> describeFields() {
-    return feed.findCapability(TypedStorage.class)
-        .map(TypedStorage::describeFields)
-        .orElse(Map.of());
-  }
-
   Duration getReorderingWindow() {
-    return feed.getReorderingWindow();
+    return reader == null ? Duration.ZERO : reader.getReorderingWindow();
   }
 
   void recordLargestShard(long recordCount) {
-    feed.findCapability(Scrub.class)
-        .ifPresent(scrub -> schedule.setRescanDuration(scrub.estimateRescanDuration(recordCount)));
+    if (reader != null) {
+      schedule.setRescanDuration(reader.estimateRescanDuration(recordCount));
+    }
   }
 
   /** Asks for a scrub pass that starts after {@code nanos}. May be called on any thread. */
@@ -138,48 +121,47 @@ final class StoreReader {
   }
 
   void checkIdleResources() {
-    feed.findCapability(IdleMaintenance.class).ifPresent(IdleMaintenance::checkIdleResources);
+    if (reader != null) {
+      reader.checkIdleResources();
+    }
   }
 
   void runRecordReads() {
-    if (feed.isOpen()) {
-      recordReads.runReads(feed.getRecordLookup());
+    if (reader != null) {
+      recordReads.runReads(reader);
     }
   }
 
   /** Scans a shard for the bytes of {@code keys}; one that it no longer holds has no entry. */
   Map<KeyId, byte[]> findKeys(int shard, Set<KeyId> keys) throws IOException {
     Map<KeyId, byte[]> names = new HashMap<>();
-    Optional<KeyListing> listing = feed.findCapability(KeyListing.class);
-    if (listing.isPresent()) {
-      listing
-          .get()
-          .listKeys(
-              ShardId.of(shard),
-              key -> {
-                KeyId id = hasher.hashKey(key, 0, key.length);
-                if (keys.contains(id)) {
-                  names.put(id, key.clone());
-                }
-              });
+    if (reader != null) {
+      reader.listKeys(
+          shard,
+          key -> {
+            KeyId id = hasher.hashKey(key, 0, key.length);
+            if (keys.contains(id)) {
+              names.put(id, key.clone());
+            }
+          });
     }
     return names;
   }
 
   /** Continues the periodic checkpoint, or writes a whole one if {@code isFinal}. */
   void writeCheckpoint(boolean isFinal) {
-    if (feed.isOpen() && isFinal) {
-      checkpoints.writeFinal(feed);
-    } else if (feed.isOpen()) {
-      checkpoints.continueWriting(feed);
+    if (reader != null && isFinal) {
+      checkpoints.writeFinal(reader);
+    } else if (reader != null) {
+      checkpoints.continueWriting(reader);
     }
   }
 
   void closeReader() {
     checkpoints.discardWritten();
-    try (CopyFeed _ = feed;
+    try (CopyReader _ = reader;
         Scrubber _ = scrubber) {
-
+      reader = null;
       scrubber = null;
     } catch (IOException e) {
       LOGGER.warn("Cannot close the reader of view {}", config.view(), e);

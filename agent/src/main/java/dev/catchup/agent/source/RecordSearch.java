@@ -31,7 +31,7 @@ final class RecordSearch {
 
   LocateResponse searchShards() {
     Set<Integer> numbers =
-        request.hasShard() ? Set.of(request.getShard()) : replica.getShardNumbers();
+        request.hasShard() ? Set.of(request.getShard()) : replica.getDefinition().shards();
     for (int number : numbers) {
       FollowedShard shard = replica.findShard(number);
       if (shard != null) {

@@ -8,12 +8,12 @@ import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceShardCodec;
 import dev.catchup.core.source.SourceShardCodec.ClockReading;
 import dev.catchup.core.source.SourceShardWriter;
-import dev.catchup.spi.source.ResumePoint;
+import dev.catchup.spi.Source.ResumePoint;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** The checkpoint of a followed shard, from this agent or from another. */
 record SavedShard(
@@ -51,13 +51,13 @@ record SavedShard(
     return writer;
   }
 
-  /** See {@link SourceShardCodec#readShard(CheckpointInput, List, ChunkPool, Function)}. */
+  /** See {@link SourceShardCodec#readShard(CheckpointInput, List, ChunkPool, ToLongFunction)}. */
   static SavedShard readShard(
       CheckpointInput input,
       List<Long> projectionIds,
       ChunkPool pool,
       long nowNanos,
-      Function<ClockReading, SourceShardCodec.SaveTime> saveTimeConverter)
+      ToLongFunction<ClockReading> saveTimeConverter)
       throws IOException {
     RequiredPositions required = RequiredPositions.readCheckpoint(input, nowNanos);
     PathUsage pathUsage = new PathUsage();

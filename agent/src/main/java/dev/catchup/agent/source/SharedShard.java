@@ -11,9 +11,8 @@ import dev.catchup.core.source.ChunkPool;
 import dev.catchup.core.source.RequiredPositions;
 import dev.catchup.core.source.RequiredPositions.Report;
 import dev.catchup.core.source.SourceShard;
-import dev.catchup.core.source.SourceShardCodec.SaveTime;
-import dev.catchup.spi.source.ResumePoint;
-import dev.catchup.spi.source.Source;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -70,7 +69,6 @@ public record SharedShard(
         state.getFirstPosition(),
         state.getHistoryFloor(),
         state.startsAfterHole(),
-        state.getSnapshotPosition(),
         point.position(),
         Map.copyOf(required.getReportsByView()));
   }
@@ -105,7 +103,7 @@ public record SharedShard(
             present.projectionIds(),
             present.pool(),
             shard.readClocks().nanos(),
-            _ -> new SaveTime(savedNanos, 0)));
+            _ -> savedNanos));
   }
 
   private Phase getPhase() {

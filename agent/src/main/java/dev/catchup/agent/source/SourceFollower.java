@@ -4,14 +4,9 @@ import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.IdleMaintenance;
-import dev.catchup.spi.ShardId;
-import dev.catchup.spi.source.CompactionProbe;
-import dev.catchup.spi.source.LogRetention;
-import dev.catchup.spi.source.ResumePoint;
-import dev.catchup.spi.source.Source;
-import dev.catchup.spi.source.SourceReader;
-import dev.catchup.spi.source.Suspendable;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -31,10 +26,10 @@ import org.slf4j.LoggerFactory;
  * store.
  */
 final class SourceFollower implements AutoCloseable {
-  /** {@link Source#openReader} or {@link LogRetention#openDurableReader}. */
+  /** {@link Source#openReader} or {@link Source#openDurableReader}. */
   interface ReaderOpener {
     SourceReader openReader(
-        String readerName, Set<ShardId> shards, Map<ShardId, ResumePoint> resumePoints)
+        String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints)
         throws IOException;
   }
 
@@ -103,8 +98,8 @@ final class SourceFollower implements AutoCloseable {
   private void readShards() {
     adoptLayout();
     if (isPaused.getAsBoolean()) {
-      if (reader instanceof IdleMaintenance maintenance) {
-        maintenance.checkIdleResources();
+      if (reader != null) {
+        reader.checkIdleResources();
       }
       Problem problem =
           new Problem(Reason.PAUSED, "every view is paused, so it does not read the source");
@@ -114,9 +109,19 @@ final class SourceFollower implements AutoCloseable {
     try {
       if (reader == null) {
         recovery.releaseShards(shards.keySet());
-        reader = opener.openReader(name, ShardId.ofNumbers(shards.keySet()), collectResumePoints());
+        reader = opener.openReader(name, shards.keySet(), collectResumePoints());
       }
-      pollReader(reader);
+      recovery.updateReader(reader, shards.keySet());
+      try {
+        reader.readEntries(sink, READ_TIMEOUT);
+      } finally {
+        sink.awaitCalls();
+      }
+      for (Map.Entry<Integer, ResumePoint> synced :
+          recovery.drainSyncedPoints(shards.keySet()).entrySet()) {
+        reader.acknowledge(synced.getKey(), synced.getValue());
+      }
+      compactionLookup.runLookups(reader, shards);
       lastFailure = null;
     } catch (ConfigurationMismatchException e) {
       failShards(new Problem(Reason.CONFIGURATION_MISMATCH, String.valueOf(e.getMessage())), null);
@@ -125,22 +130,6 @@ final class SourceFollower implements AutoCloseable {
     } catch (RuntimeException e) {
       failShards(new Problem(Reason.INTERNAL_ERROR, "reading the source failed: " + e), e);
       closeReader();
-    }
-  }
-
-  private void pollReader(SourceReader open) throws IOException {
-    if (open instanceof Suspendable suspendable) {
-      recovery.updateReader(suspendable, shards.keySet());
-    }
-    sink.pollReader(open, READ_TIMEOUT);
-    Map<Integer, ResumePoint> syncedPoints = recovery.drainSyncedPoints(shards.keySet());
-    if (open instanceof LogRetention.Reader retaining) {
-      for (Map.Entry<Integer, ResumePoint> synced : syncedPoints.entrySet()) {
-        retaining.acknowledge(ShardId.of(synced.getKey()), synced.getValue());
-      }
-    }
-    if (open instanceof CompactionProbe probe) {
-      compactionLookup.runLookups(probe, shards);
     }
   }
 
@@ -165,11 +154,11 @@ final class SourceFollower implements AutoCloseable {
     }
   }
 
-  private Map<ShardId, ResumePoint> collectResumePoints() {
+  private Map<Integer, ResumePoint> collectResumePoints() {
     Map<Integer, ResumePoint> points = new HashMap<>();
     shards.forEach(
         (number, shard) -> shard.findResumePoint().ifPresent(point -> points.put(number, point)));
-    return ShardId.indexById(points);
+    return points;
   }
 
   private void failShards(Problem problem, @Nullable Exception cause) {

@@ -7,11 +7,9 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
-import dev.catchup.agent.checkpoint.StateIdentity;
-import dev.catchup.agent.checkpoint.StateIdentity.Scope;
-import dev.catchup.agent.migration.ReleasedBindings;
 import dev.catchup.agent.source.peer.LocalShard;
 import dev.catchup.agent.source.peer.PeerExchange;
+import dev.catchup.agent.source.peer.SourceBinding;
 import dev.catchup.agent.support.Environment;
 import dev.catchup.agent.support.SourceAssignment;
 import dev.catchup.config.AgentConfig;
@@ -31,16 +29,12 @@ import dev.catchup.protocol.Transport;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.ShardStorage;
-import dev.catchup.spi.source.BudgetedSource;
-import dev.catchup.spi.source.CredentialReload;
-import dev.catchup.spi.source.LogRetention;
-import dev.catchup.spi.source.ResumePoint;
-import dev.catchup.spi.source.Source;
-import dev.catchup.spi.source.Suspendable;
-import dev.catchup.spi.source.TransferResult;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.TransferResult;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -50,11 +44,12 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fingerprints and the change history of a fixed set of shards. */
 final class SourceReplica implements AutoCloseable {
+  /** Everything whose change needs a new replica. */
+  record Definition(String sourceSignature, SourceBinding binding, Set<Integer> shards) {}
 
   private final class Recovery implements ShardRecovery {
     @Override
@@ -78,7 +73,7 @@ final class SourceReplica implements AutoCloseable {
     }
 
     @Override
-    public void updateReader(Suspendable reader, Set<Integer> readerShards) {
+    public void updateReader(SourceReader reader, Set<Integer> readerShards) {
       standby.updateReader(reader, readerShards);
     }
 
@@ -96,8 +91,7 @@ final class SourceReplica implements AutoCloseable {
   /** Rounds and lookups wait 3 s for a new head, whatever {@code round_interval} is. */
   private static final Duration MAX_READ_INTERVAL = Duration.ofSeconds(1);
 
-  private volatile StateIdentity identity;
-  private final long hashSeed;
+  private volatile Definition definition;
   private final Map<String, Source> sourcesByName;
   private final Map<Integer, String> serverNamesByShard = new HashMap<>();
   private final Path dataDirectory;
@@ -112,36 +106,32 @@ final class SourceReplica implements AutoCloseable {
   private final Standby standby;
   private final ProjectionBuilder builder;
   private final HistoryTrimmer trimmer;
-  private final DeleteSweeper sweeper;
   private volatile AuditConfig audit;
   private volatile ProjectionLayout layout;
 
   SourceReplica(
-      Set<Integer> shardNumbers,
+      Definition definition,
       ClusterConfig cluster,
       AgentConfig agent,
       Transport transport,
       CheckpointDirectory checkpointDirectory,
       BooleanSupplier isPaused) {
-    identity = StateIdentity.identifySource(cluster, shardNumbers);
-    hashSeed = cluster.hashSeed();
+    this.definition = definition;
     this.checkpointDirectory = checkpointDirectory;
     keyHasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, cluster.hashSeed());
     audit = cluster.audit();
     dataDirectory = agent.dataDirectory();
     layout = createLayout(listProjections(cluster));
-    shardNumbers.forEach(shard -> shards.put(shard, createShard()));
+    definition.shards().forEach(shard -> shards.put(shard, createShard()));
     checkpoints =
         new SourceCheckpoints(
-            checkpointDirectory,
-            shard -> ReleasedBindings.listSourceBindings(identity, shard),
-            shards);
+            checkpointDirectory, definition.binding()::listStoredBindings, shards);
     exchange =
         new PeerExchange(
             Map.copyOf(Maps.transformEntries(shards, this::shareShard)),
             transport,
             checkpointDirectory,
-            identity,
+            definition.binding(),
             audit.roundInterval());
     standby =
         new Standby(shards, exchange::readFingerprints, this::requestRead, audit.roundInterval());
@@ -151,12 +141,7 @@ final class SourceReplica implements AutoCloseable {
     sourcesByName =
         source.listParts().stream()
             .collect(
-                toMap(
-                    SourceServer::name,
-                    server ->
-                        server.source() instanceof BudgetedSource budgeted
-                            ? budgeted.divideReadBudget(agentCount)
-                            : server.source()));
+                toMap(SourceServer::name, server -> server.source().divideReadBudget(agentCount)));
     for (SourceServer server : source.listParts()) {
       server.shards().forEach(shard -> serverNamesByShard.put(shard, server.name()));
     }
@@ -168,9 +153,7 @@ final class SourceReplica implements AutoCloseable {
             (server, serverShards) ->
                 new SourceFollower(
                     server.qualifyReaderName(readerName),
-                    getSource(server) instanceof LogRetention retention
-                        ? retention::openDurableReader
-                        : getSource(server)::openReader,
+                    requireNonNull(sourcesByName.get(server.name()))::openDurableReader,
                     serverShards,
                     this::getLayout,
                     new Recovery(),
@@ -185,14 +168,9 @@ final class SourceReplica implements AutoCloseable {
                 createBackfillFollowers(source, readerName, isPaused, donors, projections),
             getReadInterval());
     trimmer = new HistoryTrimmer(shards.values(), this::getLayout, () -> audit);
-    sweeper =
-        new DeleteSweeper(
-            shards,
-            (peer, request) -> exchange.checkDeletes(peer.getNodeAddress(), request),
-            DeleteSweeper.Settings.create(cluster, agent));
   }
 
-  /** Adopts the views and the peers of a configuration that this replica has adopted. */
+  /** Adopts the views and the peers of a configuration that has this replica's definition. */
   void applyConfig(ClusterConfig cluster, AgentConfig agent) {
     audit = cluster.audit();
     exchange.setRoundInterval(audit.roundInterval());
@@ -208,7 +186,12 @@ final class SourceReplica implements AutoCloseable {
     }
     trimmer.setViewNames(cluster.views().stream().map(ViewConfig::name).collect(toSet()));
     trimmer.setCopiedViews(listCopiedViews(cluster));
-    sweeper.setSettings(DeleteSweeper.Settings.create(cluster, agent));
+    trimmer.setKeepsCrossShardDeletes(
+        shards.size() > 1
+            && cluster.source().source().overwritesKeysAcrossShards()
+            && cluster.agents().stream()
+                .flatMap(other -> other.copies().stream())
+                .anyMatch(copy -> copy.shardStorage() == ShardStorage.UNLABELED));
     SourceAssignment assignment = new SourceAssignment(cluster);
     exchange.setPeers(assignment.listSharedShards(agent));
     standby.setPeers(assignment.listStandbyShards(agent));
@@ -237,36 +220,32 @@ final class SourceReplica implements AutoCloseable {
     checkpoints.start();
     builder.start();
     trimmer.start();
-    sweeper.start();
   }
 
   /**
-   * Returns whether this replica can continue under {@code newIdentity}. New credentials alone keep
-   * the readers, whose temporary slots may be all that continues the history.
+   * Returns whether this replica can continue under {@code newDefinition}. New credentials alone
+   * keep the readers, whose temporary slots may be all that continues the history.
    */
-  boolean adoptIdentity(StateIdentity newIdentity, SourceConfig source) {
-    if (!identity.matches(Scope.SOURCE_REPLICA, newIdentity)) {
-      return false;
-    }
-    if (!identity.matches(Scope.SOURCE_READERS, newIdentity)) {
+  boolean adoptDefinition(Definition newDefinition, SourceConfig source) {
+    if (!definition.equals(newDefinition)) {
+      if (!definition.binding().equals(newDefinition.binding())
+          || !definition.shards().equals(newDefinition.shards())) {
+        return false;
+      }
       for (SourceServer server : source.listParts()) {
+        Source present = sourcesByName.get(server.name());
         if (server.shards().stream().anyMatch(shards::containsKey)
-            && !(sourcesByName.get(server.name()) instanceof CredentialReload reload
-                && reload.adoptCredentials(server.source()))) {
+            && (present == null || !present.adoptCredentials(server.source()))) {
           return false;
         }
       }
+      definition = newDefinition;
     }
-    identity = newIdentity;
     return true;
   }
 
-  StateIdentity getIdentity() {
-    return identity;
-  }
-
-  Set<Integer> getShardNumbers() {
-    return Collections.unmodifiableSet(shards.keySet());
+  Definition getDefinition() {
+    return definition;
   }
 
   /** Returns the source that has opened the reader of {@code shard}. */
@@ -329,7 +308,6 @@ final class SourceReplica implements AutoCloseable {
 
   @Override
   public void close() {
-    sweeper.close();
     trimmer.close();
     builder.close();
     followers.close();
@@ -339,19 +317,7 @@ final class SourceReplica implements AutoCloseable {
   }
 
   static List<Projection> listProjections(ClusterConfig cluster) {
-    boolean needsCommitOrders =
-        cluster.source().getServerGroup().overwritesKeysAcrossShards()
-            && cluster.agents().stream()
-                .flatMap(agent -> agent.copies().stream())
-                .anyMatch(copy -> copy.shardStorage() == ShardStorage.UNLABELED);
-    return Stream.concat(
-            cluster.views().stream().map(ViewConfig::projection).distinct(),
-            needsCommitOrders ? Stream.of(ProjectionLayout.COMMIT_ORDER) : Stream.empty())
-        .toList();
-  }
-
-  private Source getSource(SourceServer server) {
-    return requireNonNull(sourcesByName.get(server.name()));
+    return cluster.views().stream().map(ViewConfig::projection).distinct().toList();
   }
 
   private LocalShard shareShard(int number, FollowedShard shard) {
@@ -375,10 +341,9 @@ final class SourceReplica implements AutoCloseable {
         (server, serverDonors) ->
             new SourceFollower(
                 server.qualifyReaderName(readerName) + ".build",
-                (name, ids, _) ->
-                    getSource(server) instanceof LogRetention retention
-                        ? retention.openBackfillReader(name, ids)
-                        : getSource(server).openReader(name, ids, Map.of()),
+                (name, numbers, _) ->
+                    requireNonNull(sourcesByName.get(server.name()))
+                        .openBackfillReader(name, numbers),
                 serverDonors,
                 () -> donorLayout,
                 ShardRecovery.NONE,
@@ -388,7 +353,10 @@ final class SourceReplica implements AutoCloseable {
 
   private ProjectionLayout createLayout(List<Projection> projections) {
     return ProjectionLayout.createLayout(
-        projections, hashSeed, dataDirectory, () -> audit.historyMaxByteCount());
+        projections,
+        definition.binding().hashSeed(),
+        dataDirectory,
+        () -> audit.historyMaxByteCount());
   }
 
   private Duration getReadInterval() {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CheckpointFormatTest {
-  private static final int RELEASED_VERSION = 7;
+  private static final int RELEASED_VERSION = 6;
 
   @Test
   void savesCheckpointWithVersionThatEarlierReleasesRefuse(@TempDir Path path) throws IOException {
@@ -26,11 +26,12 @@ class CheckpointFormatTest {
   }
 
   @Test
-  void transfersCheckpointWithTheVersionOfItsBody(@TempDir Path path) throws IOException {
+  void transfersCheckpointWithVersionThatReleasedPeerAccepts(@TempDir Path path)
+      throws IOException {
     try (TransferFile file = new CheckpointDirectory(path).createTransferFile(List.of("binding"))) {
       file.writeCheckpoint(output -> output.writeLong(7));
 
-      assertThat(readVersion(file.openInput())).isEqualTo(CheckpointFormat.VERSION);
+      assertThat(readVersion(file.openInput())).isEqualTo(RELEASED_VERSION);
     }
   }
 

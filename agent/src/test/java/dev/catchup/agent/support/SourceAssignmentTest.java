@@ -12,7 +12,6 @@ import dev.catchup.config.SourceConfig;
 import dev.catchup.config.SourceServer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -64,8 +63,7 @@ class SourceAssignmentTest {
             "test",
             hasCrossShardEntries,
             SourceConfig.Scope.COMPLETE,
-            servers,
-            Map.of());
+            servers);
     SourceAssignment assignment =
         new SourceAssignment(
             new ClusterConfig(

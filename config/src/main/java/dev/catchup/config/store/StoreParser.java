@@ -3,29 +3,23 @@ package dev.catchup.config.store;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.config.Scalars;
 import dev.catchup.config.ShardSet;
+import dev.catchup.config.SourceConfig;
 import dev.catchup.config.store.SecretResolver.UnavailableSecretException;
 import dev.catchup.config.yaml.ShardSetParser;
 import dev.catchup.config.yaml.Suggestions;
 import dev.catchup.config.yaml.YamlMapping;
 import dev.catchup.config.yaml.YamlNode;
+import dev.catchup.spi.Copy;
+import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.ShardRule;
 import dev.catchup.spi.ShardStorage;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.SourceConnector;
 import dev.catchup.spi.ViewDefinition;
-import dev.catchup.spi.copy.BuiltInWatermarks;
-import dev.catchup.spi.copy.Copy;
-import dev.catchup.spi.copy.CopyConnector;
-import dev.catchup.spi.copy.ShardRuleProvider;
-import dev.catchup.spi.copy.ValueModel;
-import dev.catchup.spi.copy.WatermarkConnector;
-import dev.catchup.spi.copy.WatermarkSource;
-import dev.catchup.spi.source.MultiServerConnector;
-import dev.catchup.spi.source.NamedTables;
-import dev.catchup.spi.source.Source;
-import dev.catchup.spi.source.SourceConnector;
-import dev.catchup.spi.source.SourceTraits;
+import dev.catchup.spi.WatermarkConnector;
+import dev.catchup.spi.WatermarkSource;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,7 +31,6 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the {@code connector} and {@code options} keys of a mapping into a configured store. Where
@@ -46,16 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class StoreParser {
   public record ConfiguredStore<T>(
       String connector, T store, String signature, String contentSignature) {}
-
-  /** The signatures of {@code copy} cover {@code watermarkSource} too. */
-  public record ConfiguredCopy(
-      ConfiguredStore<Copy> copy, @Nullable WatermarkSource watermarkSource) {
-    public boolean hasSharedWatermark() {
-      return watermarkSource == null
-          ? copy.store().hasSharedWatermark()
-          : watermarkSource.hasSharedWatermark();
-    }
-  }
 
   /** The options of a copy or a watermark source that do not select what it delivers. */
   private static final Set<String> COPY_ACCESS_OPTION_NAMES =
@@ -89,72 +72,61 @@ public final class StoreParser {
   /** The options of {@code server} add to those of {@code source}, or replace them. */
   public ConfiguredStore<Source> parseServer(
       YamlMapping source, YamlMapping server, Set<Integer> shards, boolean requiresSecrets) {
-    return parseStore(
-        source,
-        mergeOptions(source, server),
-        sourceConnectors,
-        SourceConnector::listAccessOptionNames,
-        (connector, options) -> {
-          if (connector instanceof MultiServerConnector multiServer) {
-            return multiServer.configureServer(options, shards);
-          }
-          throw source.createError(
-              "servers",
-              "connector '%s' finds its servers itself; use 'options' alone"
-                  .formatted(connector.getName()));
-        },
-        requiresSecrets,
-        UnavailableStore::new);
-  }
-
-  /** See {@link NamedTables}; {@code server} is {@code source} itself if that lists no servers. */
-  public Map<Integer, String> listTableNames(
-      YamlMapping source, YamlMapping server, Set<Integer> shards) {
-    return getConnector(source, sourceConnectors) instanceof NamedTables tables
-        ? findIfAvailable(
-                () ->
-                    new YamlOptions(mergeOptions(source, server))
-                        .readOptions(options -> tables.listTableNames(options, shards)))
-            .orElse(Map.of())
-        : Map.of();
-  }
-
-  private static YamlMapping mergeOptions(YamlMapping source, YamlMapping server) {
     YamlMapping serverOptions = server.getMappingOrEmpty("options");
     Map<String, YamlNode> entries =
         new LinkedHashMap<>(source.getMappingOrEmpty("options").entries());
     entries.putAll(serverOptions.entries());
-    return new YamlMapping(serverOptions.node(), entries);
+    return parseStore(
+        source,
+        new YamlMapping(serverOptions.node(), entries),
+        sourceConnectors,
+        SourceConnector::listAccessOptionNames,
+        (connector, options) ->
+            connector
+                .configureServer(options, shards)
+                .orElseThrow(
+                    () ->
+                        source.createError(
+                            "servers",
+                            "connector '%s' finds its servers itself; use 'options' alone"
+                                .formatted(connector.getName()))),
+        requiresSecrets,
+        UnavailableStore::new);
   }
 
-  /** Every agent's audit depends on the traits of the source, and no monitor's work does. */
-  public SourceTraits getSourceTraits(YamlMapping source) {
-    Supplier<SourceTraits> reader =
+  public boolean hasOneLogPerServer(YamlMapping source) {
+    return getConnector(source, sourceConnectors).hasOneLogPerServer();
+  }
+
+  public boolean hasCrossShardEntries(YamlMapping mapping, ConfiguredStore<Source> source) {
+    return readSourceProperty(
         () ->
-            getConnector(source, sourceConnectors)
-                .getTraits(new YamlOptions(source.getMappingOrEmpty("options")));
-    return hasLocalAgent
-        ? reader.get()
-        : findIfAvailable(reader).orElse(new SourceTraits(false, false, false));
+            Objects.requireNonNull(sourceConnectors.get(source.connector()))
+                .hasCrossShardEntries(new YamlOptions(mapping.getMappingOrEmpty("options"))));
+  }
+
+  public boolean distinguishesJsonNull(YamlMapping mapping, SourceConfig source) {
+    return readSourceProperty(
+        () ->
+            Objects.requireNonNull(sourceConnectors.get(source.connector()))
+                .distinguishesJsonNull(new YamlOptions(mapping.getMappingOrEmpty("options"))));
   }
 
   public boolean storesValueSets(CopyConfig copy) {
-    return getValueModel(copy) == ValueModel.VALUE_SETS;
+    return Objects.requireNonNull(copyConnectors.get(copy.connector())).storesValueSets();
   }
 
   public boolean distinguishesJsonNull(CopyConfig copy) {
-    return getValueModel(copy) == ValueModel.JSON_WITH_SQL_NULL;
-  }
-
-  private ValueModel getValueModel(CopyConfig copy) {
-    return Objects.requireNonNull(copyConnectors.get(copy.connector())).getValueModel();
+    return Objects.requireNonNull(copyConnectors.get(copy.connector())).distinguishesJsonNull();
   }
 
   public Optional<ShardRule> findShardRule(YamlMapping mapping, ConfiguredStore<Copy> copy) {
     YamlOptions options = new YamlOptions(mapping.getMappingOrEmpty("options"));
-    return copyConnectors.get(copy.connector()) instanceof ShardRuleProvider provider
-        ? findIfAvailable(() -> options.readOptions(provider::findShardRule)).flatMap(rule -> rule)
-        : Optional.empty();
+    return findIfAvailable(
+            () ->
+                options.readOptions(
+                    Objects.requireNonNull(copyConnectors.get(copy.connector()))::findShardRule))
+        .flatMap(rule -> rule);
   }
 
   public ShardStorage getShardStorage(
@@ -167,7 +139,7 @@ public final class StoreParser {
         .orElse(ShardStorage.SEPARATE);
   }
 
-  public ConfiguredCopy parseCopy(
+  public ConfiguredStore<Copy> parseCopy(
       YamlMapping mapping,
       ViewDefinition view,
       ShardSet shards,
@@ -176,9 +148,7 @@ public final class StoreParser {
     WatermarkSourceOption option =
         WatermarkSourceOption.parseOption(
             mapping,
-            getConnector(mapping, copyConnectors) instanceof BuiltInWatermarks builtIn
-                ? builtIn.listWatermarkSources()
-                : List.of(),
+            getConnector(mapping, copyConnectors).listWatermarkSources(),
             watermarkConnectors.keySet());
     ConfiguredStore<Copy> copy =
         parseStore(
@@ -195,7 +165,7 @@ public final class StoreParser {
           copy, parseWatermarkList(list.get(), shards, isOneLog, requiresSecrets));
     }
     return option.externalSource() == null
-        ? new ConfiguredCopy(copy, null)
+        ? copy
         : addWatermarkSource(copy, parseWatermarkSource(option.externalSource(), requiresSecrets));
   }
 
@@ -243,15 +213,13 @@ public final class StoreParser {
         UnavailableStore::new);
   }
 
-  private static ConfiguredCopy addWatermarkSource(
+  private static ConfiguredStore<Copy> addWatermarkSource(
       ConfiguredStore<Copy> copy, ConfiguredStore<WatermarkSource> watermarks) {
-    return new ConfiguredCopy(
-        new ConfiguredStore<>(
-            copy.connector(),
-            copy.store(),
-            copy.signature() + "+" + watermarks.signature(),
-            copy.contentSignature() + "+" + watermarks.contentSignature()),
-        watermarks.store());
+    return new ConfiguredStore<>(
+        copy.connector(),
+        new ExternalWatermarkCopy(copy.store(), watermarks.store()),
+        copy.signature() + "+" + watermarks.signature(),
+        copy.contentSignature() + "+" + watermarks.contentSignature());
   }
 
   private static <C, T> ConfiguredStore<T> parseStore(
@@ -296,6 +264,11 @@ public final class StoreParser {
     }
   }
 
+  /** Every agent's audit depends on such a property of the source, and no monitor's work does. */
+  private boolean readSourceProperty(Supplier<Boolean> reader) {
+    return hasLocalAgent ? reader.get() : findIfAvailable(reader).orElse(false);
+  }
+
   public static String parseConnectorName(YamlMapping mapping) {
     return mapping.getValue("connector").parseScalar(Scalars::normalizeText);
   }
@@ -305,9 +278,7 @@ public final class StoreParser {
     C connector = connectors.get(name);
     if (connector == null) {
       throw mapping.createError(
-          "connector",
-          Suggestions.describeUnknownName("connector", name, connectors.keySet())
-              + OutdatedPlugins.describePlugins());
+          "connector", Suggestions.describeUnknownName("connector", name, connectors.keySet()));
     }
     return connector;
   }

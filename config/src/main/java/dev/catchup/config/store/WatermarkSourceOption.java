@@ -44,8 +44,7 @@ record WatermarkSourceOption(YamlMapping copyOptions, @Nullable YamlMapping exte
       List<String> knownNames = new ArrayList<>(ownNames);
       knownNames.addAll(externalNames);
       throw nameNode.createError(
-          Suggestions.describeUnknownName("watermark source", name, knownNames)
-              + OutdatedPlugins.describePlugins());
+          Suggestions.describeUnknownName("watermark source", name, knownNames));
     }
     if (!source.getMappingOrEmpty("options").entries().isEmpty()) {
       throw source.createError("options", "watermark source '" + name + "' has no options");

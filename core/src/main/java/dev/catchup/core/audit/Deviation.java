@@ -42,9 +42,6 @@ final class Deviation {
   /** The oldest version that the search could reach; meaningful if nothing matched. */
   SourceVersion oldestVersion = SourceVersion.UNWRITTEN;
 
-  /** The history floor when {@code oldestVersion} was found. */
-  long searchedFloor = Positions.NONE;
-
   /** The highest position at which an undecodable version that the search passed is valid. */
   long undecodableUntil = Positions.NONE;
 
@@ -176,24 +173,15 @@ final class Deviation {
 
   private void recordMatch(SourceVersion version) {
     previousLogCheck = null;
-    isTrimmedVersion = scope.isTrimmed(scope.applyRetention(version));
-    boolean isForeign = heldFingerprint == Fingerprints.FOREIGN;
-    isWrittenVersion =
-        (version.isWritten() || isForeign)
-            && !isTrimmedVersion
-            && !scope.isRemovedFromCopy(version);
+    isTrimmedVersion = scope.isTrimmed(version);
+    isWrittenVersion = version.isWritten() && !isTrimmedVersion;
     isExpiredMatch =
-        !isForeign
-            && heldFingerprint != Fingerprints.ABSENT
-            && version.fingerprint() == Fingerprints.ABSENT;
+        heldFingerprint != Fingerprints.ABSENT && version.fingerprint() == Fingerprints.ABSENT;
   }
 
   private boolean matchesContent(SourceVersion version) {
     // The trimmed part of a log may have written anything.
-    SourceVersion expected = scope.applyRetention(version);
-    return expiry.areEquivalent(heldFingerprint, expected.fingerprint())
-        || scope.isTrimmed(expected)
-        || (heldFingerprint == Fingerprints.FOREIGN && !version.isWritten());
+    return expiry.areEquivalent(heldFingerprint, version.fingerprint()) || scope.isTrimmed(version);
   }
 
   private void finishWithoutMatch(
@@ -201,7 +189,6 @@ final class Deviation {
     if (searchedThrough == Positions.NONE) {
       validUntil = Positions.NONE;
       oldestVersion = lastVersion;
-      searchedFloor = source.getHistoryFloor();
     }
     searchedThrough = Math.max(searchedThrough, newestSearched.position());
     boolean isPartial = searchedThrough < source.getLatestVersion(key, projection).position();

@@ -1,6 +1,5 @@
 package dev.catchup.core.audit;
 
-import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
@@ -11,10 +10,9 @@ import dev.catchup.spi.Positions;
 import org.jspecify.annotations.Nullable;
 
 /** Tells why a round cannot prove a copy correct, apart from its gaps. */
-record ProblemFinder(SourceShard source, ViewPolicy policy, AuditScope scope) {
+record ProblemFinder(SourceShard source, ViewPolicy policy) {
   boolean isTrimmedWithoutScope() {
-    return source.getFirstPosition() > 0
-        && !AuditScope.isRetained(policy, scope.copyFirstPosition());
+    return source.getFirstPosition() > 0 && !policy.isScopeRetained();
   }
 
   @Nullable Problem findProblem(
@@ -53,20 +51,9 @@ record ProblemFinder(SourceShard source, ViewPolicy policy, AuditScope scope) {
         : null;
   }
 
-  static Problem describeUnordered(String key) {
-    return new Problem(
-        Reason.HISTORY_UNAVAILABLE,
-        key
-            + " has versions in several shards, and the copy holds one record. Which version is newer is not known;"
-            + " delete the key in the shard that it has left, and write it again in the other");
-  }
-
   private Problem describeUndecidable(KeyState state, RoundContext context) {
     byte[] bytes = source.findKeyBytes(state.getKey());
     String key = bytes == null ? "a key" : "key '" + KeyNames.formatKey(bytes) + "'";
-    if (state.held().fingerprint() == Fingerprints.UNORDERED) {
-      return describeUnordered(key);
-    }
     if (state.hasTrait(KeyState.Trait.UNCOMMITTED)) {
       return new Problem(
           Reason.OPEN_TRANSACTION,

@@ -10,7 +10,6 @@ import dev.catchup.spi.Positions;
  * A key that was read incorrect.
  *
  * @param validUntil as of the last incorrect read
- * @param peakValidUntil the highest {@code validUntil} since the gap opened
  * @param fingerprint of the record that this read found
  * @param heldPosition which that record claims; negative without one
  * @param isOlderVersion that record was once seen to be an older version, which the history may
@@ -22,7 +21,6 @@ record Gap(
     Stage stage,
     Target target,
     long validUntil,
-    long peakValidUntil,
     long fingerprint,
     long heldPosition,
     boolean isOlderVersion,
@@ -80,7 +78,6 @@ record Gap(
         stage,
         target,
         validUntil,
-        peakValidUntil,
         state.held().fingerprint(),
         heldPosition,
         isOlderVersion,
@@ -113,7 +110,6 @@ record Gap(
         newStage,
         target,
         validUntil,
-        peakValidUntil,
         fingerprint,
         heldPosition,
         isOlderVersion,
@@ -127,7 +123,6 @@ record Gap(
         stage,
         target,
         validUntil,
-        peakValidUntil,
         fingerprint,
         heldPosition,
         isOlderVersion,
@@ -141,7 +136,6 @@ record Gap(
         stage,
         target,
         validUntil,
-        peakValidUntil,
         fingerprint,
         heldPosition,
         isOlderVersion,
@@ -154,7 +148,6 @@ record Gap(
     return new Gap(
         stage,
         new Target(kind(), newPosition),
-        newValidUntil,
         newValidUntil,
         fingerprint,
         heldPosition,

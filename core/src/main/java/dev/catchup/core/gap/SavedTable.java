@@ -1,79 +1,56 @@
 package dev.catchup.core.gap;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
-import dev.catchup.core.report.GapGroup;
 import java.io.IOException;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
- * The rows of a gap table and what it knows of the other keys, as a file or a backup holds them.
+ * A gap table as a file or a backup holds it.
  *
- * @param isWhole false if {@code rows} has only the oldest gaps that are in no group
+ * @param isWhole false if {@code rows} omits keys; it then omits no key of the groups that it has
  */
 record SavedTable(
     long roundNumber,
     boolean isWhole,
     Coverage coverage,
-    StallTimer.Saved stall,
+    GroupRegistry groups,
     OverflowSample sample,
     TrackedKeyStore rows) {
-  /** Returns the table with at most {@code maxKeyCount} rows. Findings have the keys of groups. */
-  SavedTable limitRows(int maxKeyCount) {
-    if (rows.getSize() <= maxKeyCount) {
-      return this;
-    }
-    Queue<TrackedKey> oldest =
-        new PriorityQueue<>(Comparator.comparingLong(row -> requireNonNull(row.gap()).ageNanos()));
-    rows.forEachRow(
-        row -> {
-          if (row.gap() != null
-              && !row.gap().hasGroup()
-              && oldest.add(row)
-              && oldest.size() > maxKeyCount) {
-            oldest.remove();
-          }
-        });
-    TrackedKeyStore selected = new TrackedKeyStore();
-    oldest.forEach(selected::putRow);
-    return new SavedTable(roundNumber, false, coverage.forgetPositions(), stall, sample, selected);
-  }
+  // The formats of the rows. Format 1 is WHOLE without one flag, which reads as false.
+  private static final int NO_ROWS = 0;
+  private static final int WHOLE = 2;
+  private static final int PARTIAL = 3;
 
-  /** Puts each key of a group into {@code target}, unless that has it in the same group. */
-  void addGroupedRowsTo(TrackedKeyStore target) {
-    rows.forEachRow(
-        row -> {
-          TrackedKey own = target.findRow(row.state().getKey());
-          if (row.getGroupId() != GapGroup.NO_ID
-              && (own == null || own.getGroupId() != row.getGroupId())) {
-            target.putRow(row.markRestored());
-          }
-        });
-  }
+  /** Added to the format if the coverage has an anchor. */
+  private static final int ANCHOR_FLAG = 4;
 
   void writeTable(CheckpointOutput output) throws IOException {
+    Set<Long> groupIds = new HashSet<>();
+    if (!isWhole) {
+      rows.forEachRow(row -> groupIds.add(row.getGroupId()));
+    }
     output.writeLong(roundNumber);
-    output.writeBoolean(isWhole);
-    output.writeBoolean(coverage.anchor() != null);
+    output.writeByte((isWhole ? WHOLE : PARTIAL) | (coverage.anchor() == null ? 0 : ANCHOR_FLAG));
     coverage.writeCoverage(output);
-    output.writeLong(stall.verifiedPosition());
-    output.writeLong(stall.idleNanos());
+    groups.writeGroups(output, id -> isWhole || groupIds.contains(id));
     sample.writeSample(output);
     rows.writeRows(output);
   }
 
   static SavedTable readTable(CheckpointInput input) throws IOException {
     long roundNumber = input.readLong();
-    boolean isWhole = input.readBoolean();
-    Coverage coverage = Coverage.readCoverage(input, input.readBoolean());
-    StallTimer.Saved stall = new StallTimer.Saved(input.readPosition(), input.readLong());
+    int flaggedFormat = input.readUnsignedByte();
+    int format = flaggedFormat & ~ANCHOR_FLAG;
+    CheckpointInput.checkValue(format <= PARTIAL, "row format", format);
+    Coverage coverage = Coverage.readCoverage(input, format != flaggedFormat);
+    GroupRegistry groups = GroupRegistry.readGroups(input);
     OverflowSample sample = new OverflowSample();
     sample.readSample(input);
+    TrackedKeyStore rows =
+        format == NO_ROWS ? new TrackedKeyStore() : TrackedKeyStore.readRows(input);
     return new SavedTable(
-        roundNumber, isWhole, coverage, stall, sample, TrackedKeyStore.readRows(input));
+        roundNumber, format != NO_ROWS && format != PARTIAL, coverage, groups, sample, rows);
   }
 }

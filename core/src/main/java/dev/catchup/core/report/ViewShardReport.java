@@ -27,35 +27,7 @@ public record ViewShardReport(
     long failureAgeMillis,
     long storageCheckedAgeMillis,
     @Nullable Problem scrubProblem,
-    @Nullable TableBackup backup,
-    ScrubScope scrubScope) {
-
-  /** Creates a report with {@link ScrubScope#UNSTATED}. */
-  public ViewShardReport(
-      String view,
-      int shard,
-      @Nullable AuditResult result,
-      long resultAgeMillis,
-      String sourceAgent,
-      @Nullable Problem failure,
-      long failureAgeMillis,
-      long storageCheckedAgeMillis,
-      @Nullable Problem scrubProblem,
-      @Nullable TableBackup backup) {
-    this(
-        view,
-        shard,
-        result,
-        resultAgeMillis,
-        sourceAgent,
-        failure,
-        failureAgeMillis,
-        storageCheckedAgeMillis,
-        scrubProblem,
-        backup,
-        ScrubScope.UNSTATED);
-  }
-
+    @Nullable TableBackup backup) {
   public ViewShardReport withoutBackup() {
     return new ViewShardReport(
         view,
@@ -67,7 +39,6 @@ public record ViewShardReport(
         failureAgeMillis,
         storageCheckedAgeMillis,
         scrubProblem,
-        null,
-        scrubScope);
+        null);
   }
 }

@@ -18,7 +18,6 @@ import dev.catchup.spi.Positions;
  * @param previousPosition of the last entry below {@code position} that matters to the copy. Gaps
  *     that are linked by it form a run
  * @param traitMask the masks of its {@link Trait}s
- * @param dueContentHash {@link #hashContent} of the version at {@code position}; 0 if not stated
  */
 public record KeyState(
     StoredRecord held,
@@ -27,10 +26,7 @@ public record KeyState(
     GapKind kind,
     long position,
     long previousPosition,
-    int traitMask,
-    int dueContentHash) {
-  public static final int CONTENT_HASH_BIT_COUNT = 16;
-
+    int traitMask) {
   /** Whether the record is correct through the watermark. */
   public enum Type {
     CORRECT,
@@ -68,9 +64,7 @@ public record KeyState(
     /** A correct key that ends the verified prefix; {@code position} is the entry that it lacks. */
     OLDEST_PENDING(2048),
     /** A copy without a watermark held a version of the key, and then removed it. */
-    REMOVED(4096),
-    /** An undecodable version may explain the record, or by its stored position a dropped one. */
-    UNKNOWN_VERSION(32768);
+    REMOVED(4096);
 
     private final int mask;
 
@@ -82,23 +76,6 @@ public record KeyState(
     public int getMaskIf(boolean isPresent) {
       return isPresent ? mask : 0;
     }
-  }
-
-  /** Creates a state that does not state the due content. */
-  public KeyState(
-      StoredRecord held,
-      Type type,
-      long validUntil,
-      GapKind kind,
-      long position,
-      long previousPosition,
-      int traitMask) {
-    this(held, type, validUntil, kind, position, previousPosition, traitMask, 0);
-  }
-
-  /** Returns a positive hash of {@link #CONTENT_HASH_BIT_COUNT} bits. */
-  public static int hashContent(long fingerprint) {
-    return 1 + Math.floorMod(fingerprint, (1 << CONTENT_HASH_BIT_COUNT) - 1);
   }
 
   public static KeyState createCorrect(StoredRecord held, long validUntil, int traitMask) {
@@ -120,14 +97,7 @@ public record KeyState(
 
   public KeyState addTraits(int addedMask) {
     return new KeyState(
-        held,
-        type,
-        validUntil,
-        kind,
-        position,
-        previousPosition,
-        traitMask | addedMask,
-        dueContentHash);
+        held, type, validUntil, kind, position, previousPosition, traitMask | addedMask);
   }
 
   public boolean isAbsent() {

@@ -108,10 +108,6 @@ public final class ProjectionBackfill {
     ChangeHistory history = target.getHistory();
     long slot = index.findSlot(key);
     if (slot == NO_SLOT) {
-      if (isCommitOrder()) {
-        long order = donor.getLatestVersion(key, donorProjection).fingerprint();
-        new SharedKeyIndex(target).restoreDelete(key, donor, order);
-      }
       return 0;
     }
     SourceVersion version = target.getLatestVersion(key, projection);
@@ -147,11 +143,7 @@ public final class ProjectionBackfill {
         && (position >= donor.getHistoryFloor() || version.position() == donorVersion.position());
   }
 
-  private boolean isCommitOrder() {
-    return target.getProjectionIds().get(projection) == CommitOrder.PROJECTION_ID;
-  }
-
-  private long selectUnknown(boolean isDelete) {
-    return isDelete && !isCommitOrder() ? Fingerprints.ABSENT : Fingerprints.UNDECODABLE;
+  private static long selectUnknown(boolean isDelete) {
+    return isDelete ? Fingerprints.ABSENT : Fingerprints.UNDECODABLE;
   }
 }

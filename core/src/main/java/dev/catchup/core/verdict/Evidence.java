@@ -1,7 +1,6 @@
 package dev.catchup.core.verdict;
 
 import dev.catchup.core.report.AuditResult;
-import dev.catchup.core.report.ScrubScope;
 import java.util.OptionalLong;
 
 /**
@@ -19,8 +18,7 @@ record Evidence(
     long epoch,
     long earliestNanos,
     long latestNanos,
-    OptionalLong storageCheckedNanos,
-    ScrubScope scrubScope) {
+    OptionalLong storageCheckedNanos) {
 
   /**
    * Returns whether the result is at least as new as the one behind {@code change}. An equal round

@@ -1,7 +1,6 @@
 package dev.catchup.core.verdict;
 
 import dev.catchup.core.report.Progress;
-import dev.catchup.core.report.ScrubScope;
 
 /**
  * The figures of a verdict, as of its evidence. An unknown position is {@code Positions.NONE}, and
@@ -23,8 +22,7 @@ public record Measurement(
     Progress.Lag lag,
     long storageCheckedAgeMillis,
     long transientGapCount,
-    long firstPosition,
-    ScrubScope scrubScope) {
+    long firstPosition) {
   public long lagMillis() {
     return lag.millis();
   }

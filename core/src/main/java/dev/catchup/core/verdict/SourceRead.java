@@ -1,7 +1,6 @@
 package dev.catchup.core.verdict;
 
 import dev.catchup.core.report.Progress;
-import dev.catchup.core.report.ScrubScope;
 import dev.catchup.spi.Positions;
 
 /**
@@ -33,7 +32,6 @@ public record SourceRead(
         Progress.Lag.UNKNOWN,
         -1,
         -1,
-        0,
-        ScrubScope.UNSTATED);
+        0);
   }
 }

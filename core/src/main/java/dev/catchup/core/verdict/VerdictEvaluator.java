@@ -13,7 +13,6 @@ import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
-import dev.catchup.core.report.ScrubScope;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,7 +68,6 @@ final class VerdictEvaluator {
       failure =
           findEvidenceFailure(viewShard, assignment, latestReport, evidence, expectedSinceNanos);
     }
-    boolean hasCurrentResult = failure == null;
     Failure evidenceFailure = failure;
     Status status = Status.UNKNOWN;
     if (failure == null && latestReport != null && evidence != null) {
@@ -90,14 +88,9 @@ final class VerdictEvaluator {
       }
     }
     if (time.noQuorumSinceNanos().isEmpty()
-        && rebuildTable.isPending(viewShard)
-        && rebuildTable.mayLackFindings(
-            viewShard,
-            assignment,
-            recovery.getFindingLoss(),
-            evidenceTable.findStoreReason(viewShard, assignment))) {
+        && rebuildTable.mayLackFindings(viewShard, assignment)) {
       status = Status.UNKNOWN;
-      failure = rebuildTable.createFailure(failure, recovery.getFindingLoss(), expectedSinceNanos);
+      failure = rebuildTable.createFailure(failure);
       evidenceFailure = failure;
     }
     return new Verdict(
@@ -114,9 +107,7 @@ final class VerdictEvaluator {
         evidenceFailure == null
             ? null
             : new EvidenceProblem(
-                evidenceFailure.problem(),
-                computeAgeMillis(evidenceFailure.sinceNanos()),
-                hasCurrentResult),
+                evidenceFailure.problem(), computeAgeMillis(evidenceFailure.sinceNanos())),
         throttleTable.findThrottle(viewShard.view()));
   }
 
@@ -140,7 +131,7 @@ final class VerdictEvaluator {
     }
     Failure callFailure = evidenceTable.getCallFailure(owner);
     if (callFailure != null) {
-      return evidenceTable.getOutages().dateFailure(viewShard, owner, callFailure);
+      return callFailure;
     }
     if (latestReport == null || latestReport.getEpoch() != assignment.epoch()) {
       return createFailure(
@@ -148,9 +139,8 @@ final class VerdictEvaluator {
           "copy agent " + owner + " has not reported this view-shard",
           expectedSinceNanos);
     }
-    Failure reportedFailure = latestReport.getFailure();
-    if (reportedFailure != null) {
-      return evidenceTable.getOutages().dateFailure(viewShard, owner, reportedFailure);
+    if (latestReport.getFailure() != null) {
+      return latestReport.getFailure();
     }
     if (evidence == null || !latestReport.hasResult()) {
       return createFailure(
@@ -223,20 +213,18 @@ final class VerdictEvaluator {
   }
 
   private boolean isLagging(ViewShard viewShard, AuditResult result) {
-    Progress.Lag lag = result.progress().lag();
-    return lag.millis() - lag.excessMillis() > getMaxLagMillis(viewShard);
+    return result.progress().lag().millis() > getMaxLagMillis(viewShard);
   }
 
   /** A delay between the agents looks like lag, so removing it may also have removed true lag. */
   private @Nullable Failure findLagFailure(ViewShard viewShard, Evidence evidence) {
     Progress.Lag lag = evidence.result().progress().lag();
-    long maxMillis = getMaxLagMillis(viewShard);
-    return lag.millis() <= maxMillis
-            && lag.millis() + lag.uncertaintyMillis() <= maxMillis + LAG_TOLERANCE_MILLIS
+    return lag.millis() + lag.uncertaintyMillis()
+            <= getMaxLagMillis(viewShard) + LAG_TOLERANCE_MILLIS
         ? null
         : createFailure(
             Reason.UNVERIFIED,
-            "a delay or a restart of the agents hides whether the lag is within max_lag",
+            "the agents took too long to tell whether the lag is within max_lag",
             evidence.earliestNanos());
   }
 
@@ -287,8 +275,7 @@ final class VerdictEvaluator {
         isFromOwner ? progress.lag() : Progress.Lag.UNKNOWN,
         isFromOwner && checkedNanos.isPresent() ? computeAgeMillis(checkedNanos.getAsLong()) : -1,
         isFromOwner ? evidence.result().gaps().transientGapCount() : -1,
-        progress.firstPosition(),
-        isFromOwner ? evidence.scrubScope() : ScrubScope.UNSTATED);
+        progress.firstPosition());
   }
 
   /** The evidence may predate a finding that the leader derived from a newer result. */

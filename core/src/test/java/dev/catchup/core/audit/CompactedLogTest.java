@@ -46,6 +46,7 @@ class CompactedLogTest {
     assertThat(result.gaps().groups())
         .extracting(GapGroup::status)
         .containsExactly(GapStatus.UNDECIDABLE);
+    assertThat(result.gaps().accountedPosition()).isEqualTo(99);
   }
 
   @Test
@@ -196,8 +197,8 @@ class CompactedLogTest {
     fixture.source.markCompacted(fixture.head);
     fixture.replaceSession();
 
-    assertThat(AuditFixture.listGroupIds(fixture.runRounds(3)))
-        .doesNotContain(confirmed.gaps().groups().getFirst().id());
+    assertThat(fixture.runRounds(3).gaps().addedCountsOfEmptyGroups())
+        .containsOnlyKeys(confirmed.gaps().groups().getFirst().id());
   }
 
   @Test
@@ -215,6 +216,7 @@ class CompactedLogTest {
     AuditResult result = fixture.runRound();
 
     assertThat(result.gaps().groups()).isEmpty();
+    assertThat(result.gaps().addedCountsOfEmptyGroups()).hasSize(1);
   }
 
   @Test
@@ -231,8 +233,8 @@ class CompactedLogTest {
     fixture.putRecord(10, 10, 10);
     fixture.replaceSession();
 
-    assertThat(AuditFixture.listGroupIds(fixture.runRounds(3)))
-        .doesNotContain(confirmed.gaps().groups().getFirst().id());
+    assertThat(fixture.runRounds(3).gaps().addedCountsOfEmptyGroups())
+        .containsOnlyKeys(confirmed.gaps().groups().getFirst().id());
   }
 
   @Test
@@ -312,8 +314,8 @@ class CompactedLogTest {
     fixture.putRecord(10, 10, 10);
     AuditResult result = fixture.runRound();
 
-    assertThat(AuditFixture.listGroupIds(result))
-        .doesNotContain(confirmed.gaps().groups().getFirst().id());
+    assertThat(result.gaps().addedCountsOfEmptyGroups())
+        .containsOnlyKeys(confirmed.gaps().groups().getFirst().id());
     assertThat(result.gaps().groups()).extracting(GapGroup::fromPosition).containsExactly(20L, 30L);
   }
 

@@ -1,6 +1,5 @@
 package dev.catchup.core.audit;
 
-import static dev.catchup.core.audit.AuditFixture.listGroupIds;
 import static dev.catchup.core.audit.GapConfirmationTest.createVerifiedCopy;
 import static dev.catchup.core.audit.GapConfirmationTest.listConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,7 +31,7 @@ class RepairProofTest {
     assertGroup(fixture.runRounds(45), groupId, GapKind.UNEXPECTED, 102);
 
     fixture.deleteRecord(7);
-    assertThat(listGroupIds(fixture.runRound())).doesNotContain(groupId);
+    assertThat(fixture.runRound().gaps().addedCountsOfEmptyGroups()).containsEntry(groupId, 1L);
   }
 
   @Test
@@ -75,7 +74,7 @@ class RepairProofTest {
       fixture.runRound();
     }
 
-    assertThat(listGroupIds(fixture.runRound())).doesNotContain(groupId);
+    assertThat(fixture.runRound().gaps().addedCountsOfEmptyGroups()).containsEntry(groupId, 1L);
   }
 
   @ParameterizedTest
@@ -103,7 +102,8 @@ class RepairProofTest {
       fixture.commitEntry(key, key == 7 ? 700 : key, key);
     }
 
-    assertThat(listGroupIds(fixture.runRounds(3))).contains(groupId);
+    assertThat(fixture.runRounds(3).gaps().addedCountsOfEmptyGroups())
+        .doesNotContainEntry(groupId, 1L);
   }
 
   @Test
@@ -133,7 +133,8 @@ class RepairProofTest {
     }
     fixture.source.markCompacted(120);
 
-    assertThat(listGroupIds(fixture.runRounds(3))).contains(groupId);
+    assertThat(fixture.runRounds(3).gaps().addedCountsOfEmptyGroups())
+        .doesNotContainEntry(groupId, 1L);
   }
 
   @Test
@@ -166,10 +167,9 @@ class RepairProofTest {
     }
 
     fixture.deleteRecord(500);
-    fixture.deleteRecord(8);
 
-    assertThat(fixture.runRound().gaps().detailsByGroupId().containsKey(groupId))
-        .isEqualTo(!isReadAfterSnapshot);
+    assertThat(fixture.runRounds(3).gaps().addedCountsOfEmptyGroups())
+        .containsEntry(groupId, isReadAfterSnapshot ? 1L : 0L);
   }
 
   @Test
@@ -181,8 +181,10 @@ class RepairProofTest {
     fixture.skipWrite(7, null);
 
     assertGroup(fixture.runRounds(3), groupId, GapKind.ABSENT, 7);
+    assertThat(fixture.keeper.getTable().listRemovedKeys(9))
+        .containsExactly(AuditFixture.hashKey(7));
     fixture.keeper.getTable().setMoveCheck(_ -> false);
-    assertThat(listGroupIds(fixture.runRound())).doesNotContain(groupId);
+    assertThat(fixture.runRound().gaps().addedCountsOfEmptyGroups()).containsEntry(groupId, 1L);
   }
 
   @ParameterizedTest
@@ -202,13 +204,14 @@ class RepairProofTest {
 
     AuditResult result = fixture.runRounds(3);
     assertGroup(result, groupId, GapKind.CORRUPT, fixture.head);
+    assertThat(result.gaps().hasUnreadReplica()).isTrue();
 
     if (isRewritten) {
       fixture.putRecord(500, fixture.head, 1);
     } else {
       fixture.copy.setUnreadReplica(false);
     }
-    assertThat(listGroupIds(fixture.runRound())).doesNotContain(groupId);
+    assertThat(fixture.runRound().gaps().addedCountsOfEmptyGroups()).containsEntry(groupId, 1L);
   }
 
   @Test
@@ -219,7 +222,7 @@ class RepairProofTest {
 
     fixture.skipWrite(7, null);
 
-    assertThat(listGroupIds(fixture.runRounds(3))).doesNotContain(groupId);
+    assertThat(fixture.runRounds(3).gaps().addedCountsOfEmptyGroups()).containsEntry(groupId, 1L);
   }
 
   private long confirmGap() {

@@ -117,8 +117,7 @@ final class InferenceModel {
             inference.observeWrite(
                 SourceLog.hashKey(key), Positions.NONE, SourceLog.computeFingerprint(value)));
     long inferred = inference.inferWatermark(watermark, verifiedPosition, pipeline::requestLookup);
-    // Only a retraction may lower it, and not below what the copy is known to have.
-    if (inferred < watermark && inferred < verifiedPosition) {
+    if (inferred < watermark) {
       throw new AssertionError("the watermark fell from " + watermark + " to " + inferred);
     }
     watermark = inferred;

@@ -33,6 +33,9 @@ final class NodeSeries {
           name,
           health.node().isMonitor() ? "monitor" : "agent");
     }
+    if (health.runsFirstRelease()) {
+      gauges.setValue(Metric.NODE_VERSION, 1, name, "first_release");
+    }
     NodeStatus last = health.status();
     // A node is down once its certificate has expired, and the alert must continue then.
     if (last != null && last.hasCertificateExpiresAtMillis()) {

@@ -12,6 +12,7 @@ import dev.catchup.protocol.v1.SessionProto;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -21,7 +22,8 @@ public record OperatorContext(
     SharedState state,
     ReplicatedLog log,
     AgentClient agents,
-    Transport transport) {
+    Transport transport,
+    BooleanSupplier hasFirstReleasePeer) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
 
   /** Returns the result of {@link ReplicatedLog#awaitReadBarrier}. */

@@ -1,7 +1,6 @@
 package dev.catchup.monitor.raft;
 
 import dev.catchup.config.ClusterConfig;
-import dev.catchup.core.recovery.FindingLoss;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Problem;
 import java.io.IOException;
@@ -45,8 +44,6 @@ public interface ReplicatedLog extends AutoCloseable {
     void reserveFindingIds(long lastFindingId);
 
     void suspectLoss(LogPosition position);
-
-    void setFindingLoss(FindingLoss loss);
 
     boolean hasUnrecordedLoss();
   }

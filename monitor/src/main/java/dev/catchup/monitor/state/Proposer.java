@@ -8,6 +8,7 @@ import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.monitor.raft.ReplicatedLog;
 import dev.catchup.protocol.EvidenceClock;
 import dev.catchup.protocol.v1.BatchProto;
+import dev.catchup.protocol.v1.CommandProto;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,17 +43,20 @@ public final class Proposer implements AutoCloseable {
 
   private final SharedState state;
   private final ReplicatedLog log;
+  private final BooleanSupplier hasFirstReleasePeer;
   private final Thread thread =
       Thread.ofPlatform().name("proposer").daemon().unstarted(this::runProposals);
   private long addressCheckNanos = System.nanoTime() - ADDRESS_INTERVAL.toNanos();
 
-  private Proposer(SharedState state, ReplicatedLog log) {
+  private Proposer(SharedState state, ReplicatedLog log, BooleanSupplier hasFirstReleasePeer) {
+    this.hasFirstReleasePeer = hasFirstReleasePeer;
     this.state = state;
     this.log = log;
   }
 
-  public static Proposer start(SharedState state, ReplicatedLog log) {
-    Proposer proposer = new Proposer(state, log);
+  public static Proposer start(
+      SharedState state, ReplicatedLog log, BooleanSupplier hasFirstReleasePeer) {
+    Proposer proposer = new Proposer(state, log, hasFirstReleasePeer);
     proposer.thread.start();
     return proposer;
   }
@@ -107,8 +112,7 @@ public final class Proposer implements AutoCloseable {
       Optional<BatchProto> batch = planner.get();
       if (batch.isPresent()) {
         boolean hasFinding =
-            batch.get().getCommandsList().stream()
-                .anyMatch(command -> command.hasPutFinding() || command.hasUpdateFinding());
+            batch.get().getCommandsList().stream().anyMatch(CommandProto::hasPutFinding);
         log.appendEntry(batch.get().toByteArray(), hasFinding)
             .get(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       }
@@ -172,12 +176,16 @@ public final class Proposer implements AutoCloseable {
   }
 
   private Optional<Batch> planBatch(Optional<Settings> sharedSettings) {
+    // The first release would apply a merge without its notes, and keep that state in its snapshot.
+    boolean mayMerge = !hasFirstReleasePeer.getAsBoolean();
     return state.compute(
-        locked ->
-            locked.planBatch(
-                EvidenceClock.SYSTEM.readNanos(),
-                System.currentTimeMillis(),
-                sharedSettings.isPresent()
-                    && locked.findUncommittedSettings().equals(sharedSettings)));
+        locked -> {
+          locked.setMayMerge(mayMerge);
+          return locked.planBatch(
+              EvidenceClock.SYSTEM.readNanos(),
+              System.currentTimeMillis(),
+              sharedSettings.isPresent()
+                  && locked.findUncommittedSettings().equals(sharedSettings));
+        });
   }
 }

@@ -34,16 +34,9 @@ export async function getJson(path, parameters = {}, timeoutMillis = DEFAULT_TIM
   return (await sendRequest(path + formatQuery(parameters), {signal: AbortSignal.timeout(timeoutMillis)})).json();
 }
 
-/** The monitors apply requests with equal idempotencyKey, path and body once. */
-export async function postJson(path, body, timeoutMillis, idempotencyKey = createIdempotencyKey()) {
+export async function postJson(path, body, timeoutMillis) {
   const options = {method: 'POST', body: JSON.stringify(body), signal: AbortSignal.timeout(timeoutMillis)};
-  const headers = {'Content-Type': 'application/json', 'Idempotency-Key': idempotencyKey};
-  return (await sendRequest(path, {...options, headers})).json();
-}
-
-/** crypto.randomUUID is undefined on a page that is served over plain HTTP. */
-export function createIdempotencyKey() {
-  return crypto.getRandomValues(new Uint32Array(4)).join('-');
+  return (await sendRequest(path, {...options, headers: {'Content-Type': 'application/json'}})).json();
 }
 
 export async function sendRequest(path, options) {

@@ -8,7 +8,6 @@ import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
-import dev.catchup.core.report.ScrubScope;
 import dev.catchup.core.verdict.Measurement;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.core.verdict.Verdict;
@@ -16,7 +15,6 @@ import dev.catchup.monitor.TestVerdicts;
 import dev.catchup.monitor.nodes.ClusterHealth;
 import dev.catchup.monitor.summary.IncidentGrouper;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -85,7 +83,6 @@ class MetricsScrapeTest {
     byte[] text =
         new MetricsScrape(
                 verdicts,
-                Set.of(),
                 IncidentGrouper.groupVerdicts(verdicts, 0, _ -> 0),
                 new ClusterHealth(List.of(), 0, 0),
                 hasQuorum,
@@ -106,8 +103,7 @@ class MetricsScrapeTest {
         new Progress.Lag(lagMillis, 10, 0),
         5_000,
         3,
-        0,
-        ScrubScope.UNSTATED);
+        0);
   }
 
   private static Verdict createUnknown(

@@ -6,7 +6,8 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.benchmarks.Workload.Distribution;
-import dev.catchup.core.copy.ChangeApplier;
+import dev.catchup.core.copy.ChangeBatch;
+import dev.catchup.core.copy.ChangeBatch.Operation;
 import dev.catchup.core.digest.BucketDigests;
 import dev.catchup.core.digest.Digest;
 import dev.catchup.core.digest.Fingerprints;
@@ -15,10 +16,6 @@ import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.KeyReport;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.spi.KeyId;
-import dev.catchup.spi.ShardId;
-import dev.catchup.spi.copy.CopyBatch;
-import dev.catchup.spi.copy.CopyEvent;
-import dev.catchup.spi.copy.RowChanges;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +39,7 @@ final class IndexBenchmark {
 
   private final Workload workload;
   private final CopyShard[] sessions;
-  private final CopyBatch batch;
+  private final ChangeBatch[] batches;
   private final long[] positions;
   private final int keyCount;
   private final List<int[]> writtenKeys = new ArrayList<>();
@@ -51,18 +48,8 @@ final class IndexBenchmark {
     this.workload = workload;
     sessions = new CopyShard[shardCount];
     positions = new long[shardCount];
-    batch =
-        new CopyBatch(
-            ShardId.ofNumbers(IntStream.range(0, shardCount).boxed().toList()),
-            new CopyBatch.Consumer() {
-              @Override
-              public void acceptRows(ShardId shard, RowChanges rows) {
-                ChangeApplier.applyChanges(rows, sessions[shard.number()].session().getIndex());
-              }
-
-              @Override
-              public void acceptEvent(ShardId shard, CopyEvent event) {}
-            });
+    batches = new ChangeBatch[shardCount];
+    Arrays.setAll(batches, _ -> new ChangeBatch());
     keyCount = shardCount * workload.recordsPerShard;
     Arrays.setAll(sessions, CopyShard::createShard);
   }
@@ -131,7 +118,10 @@ final class IndexBenchmark {
       long position = ++positions[shard];
       long rowHash = hashDocument(position);
       KeyId id = new KeyId(mixKey(key), key);
-      batch.getShard(shard).putRecord(id, position, rowHash);
+      if (batches[shard].addChange(
+          Operation.PUT_RECORD, ChangeBatch.NO_ID, id, position, rowHash)) {
+        batches[shard].applyTo(sessions[shard].session().getIndex());
+      }
       if (position % WRITES_PER_ROUND == 0) {
         finishRound(shard);
       }
@@ -139,7 +129,7 @@ final class IndexBenchmark {
   }
 
   private Snapshot finishRound(int shard) {
-    batch.getShard(shard).flushRows();
+    batches[shard].applyTo(sessions[shard].session().getIndex());
     sessions[shard].session().setWatermark(positions[shard]);
     Snapshot snapshot = sessions[shard].takeSnapshot();
     sessions[shard].acceptEvaluation(EVALUATION);

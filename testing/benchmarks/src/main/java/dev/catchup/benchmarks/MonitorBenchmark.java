@@ -3,9 +3,7 @@ package dev.catchup.benchmarks;
 import static dev.catchup.testbed.ports.LoopbackPorts.findFreePort;
 
 import com.linecorp.armeria.client.WebClient;
-import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.protocol.Transport;
-import dev.catchup.protocol.WitnessEndpoint;
 import io.grpc.BindableService;
 import io.grpc.Server;
 import java.io.IOException;
@@ -143,8 +141,7 @@ final class MonitorBenchmark implements AutoCloseable {
 
   /** Returns the port. */
   private int startServer(BindableService service) throws IOException {
-    WitnessEndpoint witness = new WitnessEndpoint(WitnessRecord.NONE, _ -> {});
-    agents.add(Transport.PLAINTEXT.startServer("127.0.0.1", 0, (_, _) -> true, service, witness));
+    agents.add(Transport.PLAINTEXT.startServer("127.0.0.1", 0, (_, _) -> true, service));
     return agents.getLast().getPort();
   }
 

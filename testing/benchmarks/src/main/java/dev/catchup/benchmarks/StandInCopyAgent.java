@@ -1,8 +1,5 @@
 package dev.catchup.benchmarks;
 
-import dev.catchup.core.finding.FindingKeys;
-import dev.catchup.core.finding.GroupDetails;
-import dev.catchup.core.finding.KeyOrigin;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKey;
@@ -22,7 +19,6 @@ import dev.catchup.spi.Positions;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Stands in for a copy agent that has a new result for each view-shard in every second. */
@@ -50,17 +46,7 @@ final class StandInCopyAgent extends ReportServiceGrpc.ReportServiceImplBase {
                     HEAD,
                     verifiedPosition,
                     Progress.Lag.NONE),
-                GapSummary.EMPTY
-                    .withGroups(groups)
-                    .withDetails(
-                        groups.stream()
-                            .collect(
-                                Collectors.toMap(
-                                    GapGroup::id,
-                                    group ->
-                                        new GroupDetails(
-                                            FindingKeys.createUnlisted(group, KeyOrigin.UNKNOWN),
-                                            null)))),
+                GapSummary.createEmpty(HEAD).withGroups(groups),
                 null);
         builder.addReports(
             ReportCodec.encodeViewShardReport(

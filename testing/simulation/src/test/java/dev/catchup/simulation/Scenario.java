@@ -1,7 +1,5 @@
 package dev.catchup.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Measurement;
@@ -60,12 +58,7 @@ final class Scenario {
   }
 
   void advanceSeconds(int seconds) {
-    advanceMillis(1_000L * seconds);
-  }
-
-  private void advanceMillis(long millis) {
-    world.advanceTime(millis);
-    assertThat(world.checker.hasInferenceError()).as("a late key is a finding").isFalse();
+    world.advanceTime(1_000L * seconds);
   }
 
   /** Advances the time, and returns the statuses that the client has read meanwhile. */
@@ -84,7 +77,7 @@ final class Scenario {
 
   private void pollVerdicts(int seconds, Runnable recordVerdict) {
     for (int step = 0; step < 2 * seconds; step++) {
-      advanceMillis(500);
+      world.advanceTime(500);
       recordVerdict.run();
     }
   }

@@ -3,20 +3,15 @@ package dev.catchup.agent.source.peer;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
-import dev.catchup.agent.checkpoint.StateIdentity;
 import dev.catchup.agent.checkpoint.TransferFile;
-import dev.catchup.agent.migration.ReleasedBindings;
 import dev.catchup.agent.source.peer.ShardStatus.Phase;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.config.NodeAddress;
 import dev.catchup.core.report.Problem;
 import dev.catchup.protocol.Transport;
-import dev.catchup.protocol.v1.CopySnapshotProto;
-import dev.catchup.protocol.v1.DeleteCheckRequest;
-import dev.catchup.protocol.v1.DeleteCheckResponse;
 import dev.catchup.protocol.v1.FeedRequest;
 import dev.catchup.protocol.v1.FeedResponse;
-import dev.catchup.spi.source.TransferResult;
+import dev.catchup.spi.TransferResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -42,7 +37,7 @@ public final class PeerExchange implements AutoCloseable {
   private final Map<Integer, LocalShard> shards;
   private final Transport transport;
   private final CheckpointDirectory directory;
-  private final StateIdentity identity;
+  private final SourceBinding binding;
   private volatile Duration roundInterval;
   private final PeerClient client;
   private final ShardTransfers transfers;
@@ -56,14 +51,14 @@ public final class PeerExchange implements AutoCloseable {
       Map<Integer, LocalShard> shards,
       Transport transport,
       CheckpointDirectory directory,
-      StateIdentity identity,
+      SourceBinding binding,
       Duration roundInterval) {
     this.shards = shards;
     this.transport = transport;
     this.directory = directory;
-    this.identity = identity;
+    this.binding = binding;
     this.roundInterval = roundInterval;
-    client = new PeerClient(transport, directory, identity);
+    client = new PeerClient(transport, directory, binding);
     transfers = new ShardTransfers(shards, client);
     paths = new PathExchange(shards, client);
   }
@@ -89,10 +84,7 @@ public final class PeerExchange implements AutoCloseable {
     thread.start();
   }
 
-  /**
-   * See {@link dev.catchup.spi.source.SourceBatch.Shard#requestTransfer}. Called on the reader's
-   * thread.
-   */
+  /** See {@link dev.catchup.spi.SourceSink#requestTransfer}. Called on the reader's thread. */
   public TransferResult requestTransfer(int shard, String historyId, long minPosition) {
     boolean isNew = !transfers.isRequested(shard);
     if (isNew && otherAgents.isEmpty()) {
@@ -110,23 +102,16 @@ public final class PeerExchange implements AutoCloseable {
     return client.readFingerprints(peer, request);
   }
 
-  /** Throws {@link io.grpc.StatusRuntimeException} if the call fails. */
-  public DeleteCheckResponse checkDeletes(NodeAddress peer, DeleteCheckRequest.Builder request) {
-    return client.checkDeletes(peer, request);
-  }
-
   /** States that the shard's reader has reached a head, and so awaits no transfer. */
   public void cancelTransfer(int shard) {
     transfers.cancelRequest(shard);
   }
 
   /** Returns a refusal that sends a copy to a peer whose history is more complete for it. */
-  public Optional<Problem> findRedirect(String view, int shard, CopySnapshotProto snapshot) {
+  public Optional<Problem> findRedirect(String view, int shard) {
     return findShard(shard)
         .flatMap(
-            own ->
-                getComparison(shard)
-                    .findRedirect(own.getStatus(), view, snapshot, System.nanoTime()));
+            own -> getComparison(shard).findRedirect(own.getStatus(), view, System.nanoTime()));
   }
 
   /** Returns an agent that has history of the shard which this agent lacks and a copy needs. */
@@ -153,7 +138,7 @@ public final class PeerExchange implements AutoCloseable {
   public void waitForPeers() {
     long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
     // A channel that is waiting to reconnect would miss a peer that has just started listening.
-    try (PeerClient newClient = new PeerClient(transport, directory, identity)) {
+    try (PeerClient newClient = new PeerClient(transport, directory, binding)) {
       while (isNeededByPeer(newClient) && System.nanoTime() - deadlineNanos < 0) {
         Thread.sleep(HANDOVER_POLL_INTERVAL);
       }
@@ -170,7 +155,7 @@ public final class PeerExchange implements AutoCloseable {
   }
 
   long getCompatibilityHash() {
-    return identity.computeCompatibilityHash();
+    return binding.computeCompatibilityHash();
   }
 
   /** A shard that awaits a transfer offers none, so that two agents never wait for each other. */
@@ -191,7 +176,7 @@ public final class PeerExchange implements AutoCloseable {
   }
 
   TransferFile createTransferFile(int shard) throws IOException {
-    return directory.createTransferFile(ReleasedBindings.listSourceBindings(identity, shard));
+    return directory.createTransferFile(binding.listTransferBindings(shard));
   }
 
   private Duration pollPeers() throws InterruptedException {

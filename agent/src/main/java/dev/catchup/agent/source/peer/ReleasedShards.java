@@ -2,7 +2,6 @@ package dev.catchup.agent.source.peer;
 
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.checkpoint.CheckpointFile;
-import dev.catchup.agent.checkpoint.StateIdentity;
 import dev.catchup.agent.source.peer.ShardStatus.Phase;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.config.NodeAddress;
@@ -24,7 +23,7 @@ public final class ReleasedShards implements AutoCloseable {
   private final Map<Integer, CheckpointFile> files;
   private final Function<CheckpointFile, Optional<ShardStatus>> statusReader;
   private final Map<NodeAddress, Set<Integer>> shardsByOwner;
-  private final StateIdentity identity;
+  private final SourceBinding binding;
   private final PeerClient client;
   private final Map<Integer, ShardStatus> statuses = new ConcurrentHashMap<>();
   private final PeriodicThread thread = new PeriodicThread("released-shards", this::pollOwners);
@@ -36,12 +35,12 @@ public final class ReleasedShards implements AutoCloseable {
       Map<NodeAddress, Set<Integer>> shardsByOwner,
       Transport transport,
       CheckpointDirectory directory,
-      StateIdentity identity) {
+      SourceBinding binding) {
     this.files = new ConcurrentHashMap<>(files);
     this.statusReader = statusReader;
     this.shardsByOwner = shardsByOwner;
-    this.identity = identity;
-    client = new PeerClient(transport, directory, identity);
+    this.binding = binding;
+    client = new PeerClient(transport, directory, binding);
   }
 
   public void start() {
@@ -57,7 +56,7 @@ public final class ReleasedShards implements AutoCloseable {
   }
 
   long getCompatibilityHash() {
-    return identity.computeCompatibilityHash();
+    return binding.computeCompatibilityHash();
   }
 
   Optional<CheckpointFile> findFile(int shard) {

@@ -5,11 +5,8 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.ShardId;
-import dev.catchup.spi.ShardProblem;
-import dev.catchup.spi.copy.Watermark;
-import dev.catchup.spi.copy.WatermarkSource;
-import dev.catchup.spi.copy.Watermarks;
+import dev.catchup.spi.PartialWatermarksException;
+import dev.catchup.spi.WatermarkSource;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.URI;
@@ -26,8 +23,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
 
 /** Sends the requests of a copy's shards at once, each distinct one once per read. */
 final class HttpWatermarkReader implements WatermarkSource.Reader {
@@ -39,10 +34,10 @@ final class HttpWatermarkReader implements WatermarkSource.Reader {
 
   private final RequestTemplate requests;
   private final BodyFormat format;
-  private final Map<URI, List<ShardId>> shardsByUri;
+  private final Map<URI, List<Integer>> shardsByUri;
   private final HttpClient client;
 
-  HttpWatermarkReader(RequestTemplate requests, BodyFormat format, Set<ShardId> shards)
+  HttpWatermarkReader(RequestTemplate requests, BodyFormat format, Set<Integer> shards)
       throws IOException {
     if (shards.size() > 1 && !requests.dependsOnShard() && !format.dependsOnShard()) {
       throw new ConfigurationMismatchException(
@@ -50,38 +45,28 @@ final class HttpWatermarkReader implements WatermarkSource.Reader {
     }
     this.requests = requests;
     this.format = format;
-    shardsByUri = shards.stream().collect(groupingBy(shard -> requests.createUri(shard.number())));
+    shardsByUri = shards.stream().collect(groupingBy(requests::createUri));
     client = requests.createClient();
   }
 
   @Override
-  public Watermarks readWatermarks() {
+  public Map<Integer, Long> readWatermarks() throws IOException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    Map<List<ShardId>, Future<HttpResponse<byte[]>>> responses = new HashMap<>();
+    Map<List<Integer>, Future<HttpResponse<byte[]>>> responses = new HashMap<>();
     shardsByUri.forEach(
         (uri, shards) ->
             responses.put(shards, client.sendAsync(requests.createRequest(uri), BODY_HANDLER)));
     try {
-      Map<ShardId, Watermark> watermarks = new HashMap<>();
-      Map<ShardId, ShardProblem> problems = new HashMap<>();
+      Map<Integer, Long> watermarks = new HashMap<>();
+      Map<Integer, IOException> failures = new HashMap<>();
       responses.forEach(
-          (shards, response) -> {
-            try {
-              JsonNode root = parseResponse(waitForResponse(response, deadlineNanos));
-              for (ShardId shard : shards) {
-                try {
-                  format
-                      .parseWatermark(root, shard.number())
-                      .ifPresent(value -> watermarks.put(shard, value));
-                } catch (IOException e) {
-                  problems.put(shard, ShardProblem.fromException(e));
-                }
-              }
-            } catch (IOException e) {
-              problems.putAll(Watermarks.fromException(Set.copyOf(shards), e).problems());
-            }
-          });
-      return new Watermarks(watermarks, problems);
+          (shards, response) ->
+              PartialWatermarksException.collectWatermarks(
+                  () -> parseResponse(waitForResponse(response, deadlineNanos), shards),
+                  shards,
+                  watermarks,
+                  failures));
+      return PartialWatermarksException.requireComplete(watermarks, failures);
     } finally {
       responses.values().forEach(response -> response.cancel(true));
     }
@@ -92,14 +77,15 @@ final class HttpWatermarkReader implements WatermarkSource.Reader {
     client.shutdownNow();
   }
 
-  private JsonNode parseResponse(HttpResponse<byte[]> response) throws IOException {
+  private Map<Integer, Long> parseResponse(HttpResponse<byte[]> response, List<Integer> shards)
+      throws IOException {
     if (response.statusCode() == HTTP_OK) {
-      return format.parseRoot(response.body());
+      return format.parseBody(response.body(), shards);
     }
     if (response.statusCode() != HTTP_NOT_FOUND || shardsByUri.size() == 1) {
       throw createError("HTTP " + response.statusCode());
     }
-    return MissingNode.getInstance();
+    return Map.of();
   }
 
   private HttpResponse<byte[]> waitForResponse(

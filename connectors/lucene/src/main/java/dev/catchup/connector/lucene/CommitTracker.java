@@ -26,8 +26,7 @@ final class CommitTracker {
     lastReadNanos = OptionalLong.of(startNanos);
   }
 
-  /** Returns a time before which every write has been committed. */
-  OptionalLong findCommittedNanos() {
-    return committedNanos;
+  boolean areWritesCommittedBefore(long nanos) {
+    return committedNanos.isPresent() && committedNanos.getAsLong() - nanos >= 0;
   }
 }

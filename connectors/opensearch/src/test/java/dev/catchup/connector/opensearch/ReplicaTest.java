@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.catchup.connector.contract.copy.CopyFollower;
+import dev.catchup.connector.contract.CopyFollower;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,7 +81,9 @@ class ReplicaTest extends IndexTestBase {
       if (isSourceDamaged) {
         assertThat(readRows(follower)).hasSize(1).doesNotContain(createRow("1", json));
       } else {
-        assertThat(readProblem(follower)).contains("fail their checksums");
+        assertThatIOException()
+            .isThrownBy(() -> follower.getReader().readChanges(follower.getSink()))
+            .withMessageContaining("fail their checksums");
       }
     }
   }
@@ -121,7 +123,7 @@ class ReplicaTest extends IndexTestBase {
     index = cluster.createIndex("{\"settings\": {\"number_of_replicas\": 0}}");
     sendRequest("PUT", "/_doc/1?refresh", "{}");
     CopyFollower follower = followIndex(index, Map.of());
-    long rowCallCount = follower.getRecorder().getRowCallCount();
+    long rowCallCount = follower.getSink().getRowCallCount();
 
     // The third replica has no node, as on a cluster whose status is yellow.
     sendRequest("PUT", "/_settings", "{\"number_of_replicas\": 2}");
@@ -130,7 +132,7 @@ class ReplicaTest extends IndexTestBase {
     sendRequest("PUT", "/_settings", "{\"number_of_replicas\": 0}");
 
     follower.readUntil(
-        () -> assertThat(follower.getRecorder().getRowCallCount()).isEqualTo(rowCallCount));
+        () -> assertThat(follower.getSink().getRowCallCount()).isEqualTo(rowCallCount));
   }
 
   @Test
@@ -143,7 +145,7 @@ class ReplicaTest extends IndexTestBase {
         "/_settings",
         "{\"number_of_replicas\": 2, \"routing.allocation.enable\": \"none\"}");
     CopyFollower earlier = followIndex(index, Map.of());
-    assertThat(hasUnreadReplica(earlier)).isFalse();
+    assertThat(earlier.getSink().hasUnreadReplica(0)).isFalse();
 
     cluster.sendRequest(
         "POST",
@@ -152,11 +154,11 @@ class ReplicaTest extends IndexTestBase {
             .formatted(index, node));
     earlier.readChanges();
     CopyFollower later = followIndex(index, Map.of());
-    assertThat(hasUnreadReplica(earlier)).isFalse();
-    assertThat(hasUnreadReplica(later)).isTrue();
+    assertThat(earlier.getSink().hasUnreadReplica(0)).isFalse();
+    assertThat(later.getSink().hasUnreadReplica(0)).isTrue();
 
     sendRequest("PUT", "/_settings", "{\"routing.allocation.enable\": \"all\"}");
-    later.readUntil(() -> assertThat(hasUnreadReplica(later)).isFalse());
+    later.readUntil(() -> assertThat(later.getSink().hasUnreadReplica(0)).isFalse());
   }
 
   @Test
@@ -179,11 +181,11 @@ class ReplicaTest extends IndexTestBase {
     }
     assertThat(readRows(followIndex(index, Map.of("replica", 0))))
         .contains(createRow("inserted", "{}"));
-    assertThat(follower.getVisibility().showsWritesBefore(writeNanos)).isFalse();
+    assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isFalse();
     sendRequest("POST", "/_refresh", "");
     assertThat(readRows(follower))
         .containsExactlyInAnyOrder(createRow("updated", "{\"v\": 2}"), createRow("inserted", "{}"));
-    assertThat(follower.getVisibility().showsWritesBefore(writeNanos)).isTrue();
+    assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue();
   }
 
   @Test
@@ -195,9 +197,9 @@ class ReplicaTest extends IndexTestBase {
       long writeNanos = System.nanoTime();
 
       follower.readUntil(
-          () -> assertThat(follower.getVisibility().showsWritesBefore(writeNanos)).isTrue());
+          () -> assertThat(follower.getReader().hasReadWritesBefore(writeNanos)).isTrue());
 
-      assertThat(follower.getRecorder().getRows(0))
+      assertThat(follower.getSink().getRows(0))
           .hasSize(count)
           .contains(createRow("" + count, "{}"));
       assertThat(sendRequest("GET", "/_count?preference=_replica", "").path("count").asInt())

@@ -1,14 +1,11 @@
 package dev.catchup.connector.rocksdb;
 
 import dev.catchup.connector.rocksdb.key.KeyLayout;
-import dev.catchup.connector.support.WatermarkValue;
+import dev.catchup.spi.Copy;
+import dev.catchup.spi.CopyConnector;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.Options;
-import dev.catchup.spi.ShardStorage;
-import dev.catchup.spi.ViewDefinition;
-import dev.catchup.spi.copy.Copy;
-import dev.catchup.spi.copy.CopyConnector;
-import dev.catchup.spi.copy.ValueModel;
+import dev.catchup.spi.WatermarkValue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -21,19 +18,9 @@ public final class RocksDbConnector implements CopyConnector {
   }
 
   @Override
-  public ValueModel getValueModel() {
-    return ValueModel.JSON;
-  }
-
-  @Override
-  public ShardStorage getShardStorage(Options options, ViewDefinition view) {
-    return ShardStorage.SEPARATE;
-  }
-
-  @Override
-  public Copy configure(Options options, ViewDefinition view) {
+  public Copy configure(Options options, List<Field> fields) {
     Path directory = options.getPath("path");
-    KeyLayout rowLayout = parseRowLayout(options.getString("key_layout"), view.fields());
+    KeyLayout rowLayout = parseRowLayout(options.getString("key_layout"), fields);
     return new RocksDbCopy(
         directory,
         rowLayout,

@@ -49,11 +49,7 @@ public final class Witnesses implements AutoCloseable {
   }
 
   public int getCount() {
-    return broadcaster.getTargetNames().size();
-  }
-
-  public List<String> listNames() {
-    return broadcaster.getTargetNames().stream().sorted().toList();
+    return broadcaster.getTargetCount();
   }
 
   public List<WitnessRecord> readRecords() throws InterruptedException {

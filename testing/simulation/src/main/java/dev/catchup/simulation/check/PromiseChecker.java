@@ -67,7 +67,6 @@ public final class PromiseChecker implements ClusterObserver {
   public void recordClockSkew() {
     areWallClocksEqual = false;
     decidability.recordClockSkew();
-    stallClock.recordClockSkew();
   }
 
   /** Returns the number of consecutive replies that were CAUGHT_UP. */
@@ -78,11 +77,6 @@ public final class PromiseChecker implements ClusterObserver {
   /** Returns the number of findings that have ever been opened. */
   public int getFindingCount() {
     return findingChecker.getFindingCount();
-  }
-
-  /** Returns whether an inferred watermark ahead of the applier has made a late key a finding. */
-  public boolean hasInferenceError() {
-    return openingChecker.getInferenceErrorCount() > 0;
   }
 
   public List<CommittedFinding> listOpenFindings() {
@@ -113,12 +107,10 @@ public final class PromiseChecker implements ClusterObserver {
     decidability.advanceTime();
     long millis = isAuditing() ? nowMillis - lastAdvanceMillis : 0;
     clocks.advanceClocks(millis);
-    boolean hasUndecidableKey = hasUndecidableKey();
-    stallClock.advanceClock(millis, hasUndecidableKey);
+    stallClock.advanceClock(millis, hasUndecidableKey());
     closingClocks.advanceClocks(millis, clocks.getWatermark());
     lastAdvanceMillis = nowMillis;
-    lastUnknownCauseMillis =
-        hasUndecidableKey || hasUnknownCause() ? nowMillis : lastUnknownCauseMillis;
+    lastUnknownCauseMillis = hasUnknownCause() ? nowMillis : lastUnknownCauseMillis;
     GapOracle oracle = cluster.getStore().getOracle();
     for (int key = 0; key < cluster.parameters.keyCount; key++) {
       int gapKey = key;
@@ -141,7 +133,7 @@ public final class PromiseChecker implements ClusterObserver {
             outcome,
             cluster.source.getLog(outcome.bounds().historyId()),
             nowMillis,
-            !outcome.hasLostTable() && clocks.hasLastingGap(outcome));
+            !outcome.hasLostTable() && clocks.hasLastingGap(nowMillis - outcome.read().millis()));
     clocks.recordRead(read);
     stallClock.recordRound(outcome);
     findingChecker.recordRead(read);
@@ -186,12 +178,11 @@ public final class PromiseChecker implements ClusterObserver {
   public void observeReply(Verdict verdict, long requestMillis) {
     lastReply = verdict;
     caughtUpReplyCount = verdict.status() == Status.CAUGHT_UP ? caughtUpReplyCount + 1 : 0;
-    boolean isExplained =
-        verdict.status() != Status.UNKNOWN || isOverdueInStall(verdict, requestMillis);
-    lastKnownMillis = isExplained ? requestMillis : lastKnownMillis;
+    lastKnownMillis = verdict.status() == Status.UNKNOWN ? lastKnownMillis : requestMillis;
     Invariant.STATUS_UNKNOWN_HAS_CAUSE.check(
         requestMillis - lastKnownMillis < TRANSIENT_UNKNOWN_MILLIS
-            || requestMillis - lastUnknownCauseMillis < RECOVERY_TIMEOUT_MILLIS,
+            || requestMillis - lastUnknownCauseMillis < RECOVERY_TIMEOUT_MILLIS
+            || isOverdueInStall(verdict, requestMillis),
         verdict::toString);
     if (verdict.problem() != null && verdict.problem().reason() == Reason.NO_QUORUM) {
       return;
@@ -222,13 +213,8 @@ public final class PromiseChecker implements ClusterObserver {
   }
 
   private boolean hasUndecidableKey() {
-    long watermark = clocks.getWatermark();
-    for (int key = 0; key < cluster.parameters.keyCount; key++) {
-      if (!decidability.isDecidable(key, watermark)) {
-        return true;
-      }
-    }
-    return false;
+    return IntStream.range(0, cluster.parameters.keyCount)
+        .anyMatch(key -> !decidability.isDecidable(key, clocks.getWatermark()));
   }
 
   /** Without a watermark, an entry that stays the oldest pending one may be late or lost. */
@@ -238,7 +224,7 @@ public final class PromiseChecker implements ClusterObserver {
         && stallClock.hasTimedOutSince(requestMillis - TRANSIENT_UNKNOWN_MILLIS);
   }
 
-  /** Returns whether anything is amiss but lag, an undecidable key and one lost source agent. */
+  /** Returns whether anything is amiss but lag and the loss of one source agent. */
   private boolean hasUnknownCause() {
     GapOracle oracle = cluster.getStore().getOracle();
     long watermark = clocks.getWatermark();
@@ -252,6 +238,7 @@ public final class PromiseChecker implements ClusterObserver {
                 key ->
                     oracle.getValidUntil(key) < clocks.getInferredWatermark()
                         || (oracle.isGap(key)
-                            && oracle.getGapStartMillis(key) < inFlightSinceMillis));
+                            && oracle.getGapStartMillis(key) < inFlightSinceMillis)
+                        || !decidability.isDecidable(key, watermark));
   }
 }

@@ -169,9 +169,7 @@ public final class Applier {
   /** Leaves the record half applied until the worker's next batch. */
   private void applyFirstRow(LogEntry entry) {
     if (skipRules.isEmpty()) {
-      LogEntry read = readEntry(entry);
-      store.applyRow(
-          entry.key(), store.getRow(entry.key()).withFirstRowOf(read.row()), read.position());
+      store.putRow(entry.key(), store.getRow(entry.key()).withFirstRowOf(readRow(entry)));
     }
   }
 
@@ -181,15 +179,12 @@ public final class Applier {
       scheduler.trace(() -> "skip " + entry);
       store.getOracle().markDamaged(entry.key(), entry.position());
     } else {
-      LogEntry read = readEntry(entry);
-      store.applyRow(entry.key(), read.row(), read.position());
+      store.putRow(entry.key(), readRow(entry));
     }
   }
 
-  private LogEntry readEntry(LogEntry entry) {
-    return parameters.readsCurrentRow
-        ? source.getLog().findEntryAsOf(entry.key(), Positions.MAX).orElseThrow()
-        : entry;
+  private Row readRow(LogEntry entry) {
+    return parameters.readsCurrentRow ? source.getLog().getLatestRow(entry.key()) : entry.row();
   }
 
   private void saveWatermark() {

@@ -1,6 +1,5 @@
 package dev.catchup.connector.kafka.format;
 
-import dev.catchup.connector.support.value.CanonicalFloat;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -68,9 +67,9 @@ final class GeometryText {
     while (buffer.remaining() >= POINT_BYTE_COUNT) {
       points.add(
           "("
-              + CanonicalFloat.formatFloat(buffer.getDouble(), false)
+              + NumberText.formatFloat(buffer.getDouble(), false)
               + ","
-              + CanonicalFloat.formatFloat(buffer.getDouble(), false)
+              + NumberText.formatFloat(buffer.getDouble(), false)
               + ")");
     }
     return points;
@@ -81,6 +80,6 @@ final class GeometryText {
   }
 
   private static String formatMember(JsonNode struct, String name) {
-    return CanonicalFloat.formatFloat(Double.parseDouble(struct.required(name).asString()), false);
+    return NumberText.formatFloat(Double.parseDouble(struct.required(name).asString()), false);
   }
 }

@@ -2,8 +2,6 @@ package dev.catchup.connector.kafka.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.catchup.connector.support.http.CredentialTransport;
-import dev.catchup.connector.support.pacing.Backoff;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import java.io.IOException;
@@ -20,7 +18,6 @@ import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -41,7 +38,7 @@ final class SchemaRegistry {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
   /** A failing registry gets one request in this time, and an unknown ID is asked for as often. */
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+  private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** A replica of the registry may not know a new ID yet, so its records wait this long. */
   private static final long GRACE_PERIOD_NANOS = Duration.ofSeconds(30).toNanos();
@@ -58,7 +55,8 @@ final class SchemaRegistry {
   private final String baseUrl;
   private final @Nullable String authorization;
   private final LinkedHashMap<Integer, Answer> answersById = new LinkedHashMap<>(16, 0.75f, true);
-  private final Backoff backoff;
+  private @Nullable IOException lastFailure;
+  private long lastFailureNanos;
   private final LongSupplier clock;
   private long graceStartNanos;
 
@@ -67,7 +65,6 @@ final class SchemaRegistry {
 
   SchemaRegistry(String baseUrl, @Nullable String authorization, LongSupplier clock) {
     this.clock = clock;
-    backoff = new Backoff(RETRY_DELAY, RETRY_DELAY, clock);
     graceStartNanos = clock.getAsLong() - GRACE_INTERVAL_NANOS;
     this.baseUrl = baseUrl;
     this.authorization = authorization;
@@ -85,11 +82,6 @@ final class SchemaRegistry {
           "schema_registry_url",
           "schema_registry_url must be http[s]://host[:port][/path]; a password belongs in schema_registry_password");
     }
-    CredentialTransport.requireProtection(
-        options,
-        url,
-        "schema_registry_password",
-        options.findString("schema_registry_username").isPresent());
     return new SchemaRegistry(
         url.replaceFirst("/+$", ""),
         options
@@ -104,7 +96,7 @@ final class SchemaRegistry {
     Answer answer = answersById.get(schemaId);
     if (answer == null
         || (answer.decoder() == null
-            && clock.getAsLong() - answer.receivedNanos() > RETRY_DELAY.toNanos())) {
+            && clock.getAsLong() - answer.receivedNanos() > RETRY_DELAY_NANOS)) {
       answer = requestAnswer(schemaId);
       answersById.put(schemaId, answer);
       if (answersById.size() > MAX_ANSWER_COUNT) {
@@ -118,9 +110,8 @@ final class SchemaRegistry {
   }
 
   private Answer requestAnswer(int schemaId) throws IOException {
-    Optional<IOException> lastFailure = backoff.findFailure();
-    if (lastFailure.isPresent()) {
-      throw lastFailure.get();
+    if (lastFailure != null && clock.getAsLong() - lastFailureNanos < RETRY_DELAY_NANOS) {
+      throw lastFailure;
     }
     // Schemas are rarely requested, so no connection or thread is kept.
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
@@ -159,12 +150,13 @@ final class SchemaRegistry {
   }
 
   private IOException recordFailure(int schemaId, @Nullable String detail, Exception cause) {
-    return backoff.recordFailure(
-        clock.getAsLong(),
+    lastFailure =
         new IOException(
             "cannot read schema ID %d from the schema registry %s: %s"
                 .formatted(schemaId, baseUrl, detail),
-            cause));
+            cause);
+    lastFailureNanos = clock.getAsLong();
+    return lastFailure;
   }
 
   private Schema parseSchema(

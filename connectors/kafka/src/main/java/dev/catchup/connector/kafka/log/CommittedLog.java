@@ -18,13 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommittedLog {
   interface RecordConsumer {
-    /** See {@link StoredBatch.RecordConsumer} for {@code storedValue}. */
     void acceptRecord(
-        long offset,
-        byte @Nullable [] key,
-        byte @Nullable [] value,
-        boolean isDamaged,
-        byte @Nullable [] storedValue)
+        long offset, byte @Nullable [] key, byte @Nullable [] value, boolean isDamaged)
         throws IOException;
   }
 
@@ -119,13 +114,12 @@ final class CommittedLog {
       }
     }
     batch.readRecords(
-        (record, isDamaged, storedValue) ->
+        (record, isDamaged) ->
             consumer.acceptRecord(
                 record.offset(),
                 Utils.toNullableArray(record.key()),
                 Utils.toNullableArray(record.value()),
-                isDamaged || (marker != null && marker.isDamaged()),
-                storedValue));
+                isDamaged || (marker != null && marker.isDamaged())));
     return true;
   }
 
@@ -151,7 +145,7 @@ final class CommittedLog {
   private void addMarker(StoredBatch batch) throws IOException {
     if (batch.isControlBatch()) {
       batch.readRecords(
-          (record, isDamaged, _) -> {
+          (record, isDamaged) -> {
             ControlRecordType type = ControlRecordType.parse(record.key());
             if (type == ControlRecordType.COMMIT || type == ControlRecordType.ABORT) {
               markersByProducer

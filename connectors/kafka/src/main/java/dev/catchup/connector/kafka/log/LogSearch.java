@@ -1,7 +1,5 @@
 package dev.catchup.connector.kafka.log;
 
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import dev.catchup.connector.kafka.format.Change;
 import dev.catchup.connector.kafka.format.PartitionDecoder;
 import dev.catchup.connector.kafka.format.RecordFormat;
@@ -11,8 +9,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +26,6 @@ final class LogSearch {
   /** The latest document of the key that is searched; null if the key has none. */
   private byte @Nullable [] document;
 
-  private String documentTable = Change.UNKNOWN_TABLE;
-
   LogSearch(ReplicaStorage storage, RecordFormat format, long endOffset) {
     this.storage = storage;
     this.format = format;
@@ -38,34 +34,24 @@ final class LogSearch {
 
   /** Lists nothing while the files are being replaced; the keys only serve as names. */
   void listKeys(Consumer<byte[]> consumer) throws IOException {
-    try {
-      findTablesByKey().keySet().forEach(key -> consumer.accept(Utils.toArray(key)));
-    } catch (LogReplacedException | NoSuchFileException _) {
-      // The next call reads the new files.
-    }
-  }
-
-  /** Returns the table of each live key. */
-  Map<ByteBuffer, String> findTablesByKey() throws IOException {
-    Map<ByteBuffer, String> tablesByKey = new HashMap<>();
-    Interner<String> tables = Interners.newStrongInterner();
+    Set<ByteBuffer> keys = new HashSet<>();
     CommittedLog.RecordConsumer collector =
-        (offset, key, value, isDamaged, _) -> {
-          if (offset >= endOffset) {
-            return; // A batch can hold records on both sides of the end.
-          }
-
+        (_, key, value, isDamaged) -> {
           Change change = format.decodeRecord(key, value);
-          if (change.kind == Change.Kind.TRUNCATION && !isDamaged) {
-            tablesByKey.values().removeIf(table -> Change.truncatesRow(change.table, table));
+          if (change.kind == Change.Kind.TRUNCATION) {
+            keys.clear();
           } else if (change.kind == Change.Kind.DELETE && !isDamaged) {
-            tablesByKey.remove(ByteBuffer.wrap(change.key));
+            keys.remove(ByteBuffer.wrap(change.key));
           } else {
-            tablesByKey.put(ByteBuffer.wrap(change.key), tables.intern(change.table));
+            keys.add(ByteBuffer.wrap(change.key));
           }
         };
-    new CommittedLog(storage).readChanges(endOffset, collector, () -> false);
-    return tablesByKey;
+    try {
+      new CommittedLog(storage).readChanges(endOffset, collector, () -> false);
+    } catch (LogReplacedException | NoSuchFileException _) {
+      return;
+    }
+    keys.forEach(key -> consumer.accept(Utils.toArray(key)));
   }
 
   /** The document of a damaged or undecodable record is empty. */
@@ -74,12 +60,11 @@ final class LogSearch {
     CommittedLog log = new CommittedLog(storage);
     log.readChanges(
         endOffset,
-        (offset, key, value, isDamaged, _) -> {
+        (offset, key, value, isDamaged) -> {
           Change change = format.decodeRecord(key, value);
           if (change.kind == Change.Kind.TRUNCATION) {
-            document = Change.truncatesRow(change.table, documentTable) ? null : document;
+            document = null;
           } else if (Arrays.equals(change.key, searchedKey)) {
-            documentTable = change.table;
             Change complete = decoder.decodeRecord(offset, key, value);
             document =
                 isDamaged

@@ -1,8 +1,7 @@
 package dev.catchup.connector.kafka.source;
 
-import dev.catchup.connector.support.pacing.ReadBudget;
-import dev.catchup.spi.ShardProblem;
-import dev.catchup.spi.source.SourceBatch;
+import dev.catchup.spi.ReadBudget;
+import dev.catchup.spi.SourceSink;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -62,15 +61,13 @@ public final class BrokerBudgets {
   }
 
   /** States the progress of a log that waits for the budget. */
-  void reportWait(PartitionLog log, TopicDescription description, SourceBatch output) {
-    output
-        .getShard(log.getPartition().partition())
-        .setProblem(
-            ShardProblem.rebuilding(
-                getBudget(log, description)
-                    .describeProgress(
-                        "the backlog of partition " + log.getPartition(),
-                        log.getBacklog().getReadFraction())));
+  void reportWait(PartitionLog log, TopicDescription description, SourceSink sink) {
+    sink.markRebuilding(
+        log.getPartition().partition(),
+        getBudget(log, description)
+            .describeProgress(
+                "the backlog of partition " + log.getPartition(),
+                log.getBacklog().getReadFraction()));
   }
 
   /**
@@ -84,16 +81,11 @@ public final class BrokerBudgets {
             ? 1
             : log.getBacklog().recordRead(startOffset, log.getNextOffset());
     if (paidFraction > 0) {
-      chargeBytes(getBudget(log, description), (long) (paidFraction * byteCount));
+      getBudget(log, description).chargeBytes((long) (paidFraction * byteCount * agentCount));
     }
   }
 
-  /** Every agent is taken to read as much. */
-  void chargeBytes(ReadBudget budget, long byteCount) {
-    budget.chargeBytes(byteCount * agentCount);
-  }
-
-  ReadBudget getBudget(PartitionLog log, TopicDescription description) {
+  private ReadBudget getBudget(PartitionLog log, TopicDescription description) {
     Node leader = PartitionFetcher.findLeader(log.getPartition(), description);
     return budgetsByBroker.computeIfAbsent(
         (leader == null ? Node.noNode() : leader).id(), _ -> new ReadBudget(mibPerSecond));

@@ -3,8 +3,7 @@ package dev.catchup.connector.kafka.source;
 import dev.catchup.connector.kafka.format.Change;
 import dev.catchup.connector.kafka.format.TopicColumns;
 import dev.catchup.spi.SourceSchema;
-import dev.catchup.spi.source.SourceBatch;
-import dev.catchup.spi.source.SourceEvent;
+import dev.catchup.spi.SourceSink;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,7 +55,7 @@ final class ColumnTracker {
   }
 
   /** States the columns if they have changed, and returns them as text for a resume token. */
-  String stateColumns(SourceBatch output) {
+  String stateColumns(SourceSink sink) {
     if (!columns.equals(statedColumns)
         || !shared.findAlternativeNames(topicId).equals(statedAlternativeNames)) {
       statedColumns = columns;
@@ -64,7 +63,7 @@ final class ColumnTracker {
       statedAlternativeNames = shared.findAlternativeNames(topicId);
       SourceSchema schema = columns.createSchema(statedAlternativeNames);
       if (schema != null) {
-        output.getShard(shard).addEvent(new SourceEvent.Schema(schema));
+        sink.setSchema(shard, schema);
       }
       statedText = isEnabled ? columns.formatColumns() : "";
     }

@@ -1,9 +1,7 @@
 package dev.catchup.connector.kafka.source;
 
 import dev.catchup.connector.kafka.client.BatchClient;
-import dev.catchup.connector.support.pacing.Backoff;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -57,13 +55,11 @@ final class FollowerReader {
   /** Bounds the memory and the duration of the fills of one poll. */
   private static final long MAX_FILL_BYTE_COUNT = 16 << 20;
 
-  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(30);
+  /** An unresponsive follower blocks the reader for at most a fifth of the time. */
+  private static final int BACKOFF_FACTOR = 4;
 
   private final BatchClient client;
-
-  /** For the followers whose last request has failed. */
-  private final Map<Node, Backoff> backoffsByFollower = new HashMap<>();
-
+  private final Map<Node, Long> retryNanosByFollower = new HashMap<>();
   private long remainingByteCount;
 
   FollowerReader(BatchClient client) {
@@ -91,9 +87,6 @@ final class FollowerReader {
 
     Map<PartitionLog, HoleFill> fills = new HashMap<>();
     for (Request request : requests) {
-      if (request.isAnswered) {
-        request.inspection.recordFollowerAnswer();
-      }
       if (request.fill != null) {
         fills.put(request.log, request.fill);
       } else if (!request.isAnswered && request.log.getFollowers().isPinned()) {
@@ -119,7 +112,7 @@ final class FollowerReader {
                 .getFollowers()
                 .listCandidates(topic.partitions().get(log.getPartition().partition()))
                 .stream()
-                .sorted(Comparator.comparing(backoffsByFollower::containsKey))
+                .sorted(Comparator.comparing(retryNanosByFollower::containsKey))
                 .forEach(request.candidates::add);
             requests.add(request);
           }
@@ -129,10 +122,7 @@ final class FollowerReader {
 
   private void queryFollower(Node follower, List<Request> requests) {
     long startNanos = System.nanoTime();
-    Backoff backoff =
-        backoffsByFollower.computeIfAbsent(
-            follower, _ -> new Backoff(Duration.ZERO, MAX_RETRY_DELAY, System::nanoTime));
-    if (backoff.findFailure().isEmpty()) {
+    if (startNanos - retryNanosByFollower.getOrDefault(follower, startNanos) >= 0) {
       try {
         probeEdges(follower, requests);
         for (Request request : requests) {
@@ -140,11 +130,12 @@ final class FollowerReader {
             readFill(follower, request);
           }
         }
-        backoffsByFollower.remove(follower);
+        retryNanosByFollower.remove(follower);
         return;
       } catch (IOException | KafkaException e) {
         LOGGER.debug("Cannot fetch from broker {}", follower.id(), e);
-        backoff.recordFailure(startNanos, new IOException(e));
+        long nowNanos = System.nanoTime();
+        retryNanosByFollower.put(follower, nowNanos + BACKOFF_FACTOR * (nowNanos - startNanos));
       }
     }
     for (Request request : requests) {

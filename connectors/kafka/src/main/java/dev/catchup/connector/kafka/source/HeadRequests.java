@@ -1,13 +1,11 @@
 package dev.catchup.connector.kafka.source;
 
-import com.google.common.collect.Maps;
 import dev.catchup.connector.kafka.client.BatchClient;
 import dev.catchup.connector.kafka.client.CleanupPolicy;
 import dev.catchup.connector.kafka.client.Completions;
-import dev.catchup.connector.kafka.client.LeaderHead;
+import dev.catchup.connector.kafka.client.Head;
 import dev.catchup.connector.kafka.source.LogContinuity.Connection;
-import dev.catchup.spi.ShardProblem;
-import dev.catchup.spi.source.SourceBatch;
+import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,7 +33,7 @@ final class HeadRequests implements AutoCloseable {
       Node leader, Admin admin, long offset, boolean hasStartOffset, long sequenceNumber) {}
 
   private record Response(
-      PartitionLog log, Request request, @Nullable LeaderHead head, @Nullable Throwable failure) {}
+      PartitionLog log, Request request, @Nullable Head head, @Nullable Throwable failure) {}
 
   private final HeadClient client;
   private final BatchClient batchClient;
@@ -73,7 +71,7 @@ final class HeadRequests implements AutoCloseable {
     return !failedLogs.isEmpty();
   }
 
-  void sendRequests(Collection<PartitionLog> logs, TopicDescription topic, SourceBatch output) {
+  void sendRequests(Collection<PartitionLog> logs, TopicDescription topic, SourceSink sink) {
     failedLogs.addAll(awaitedLogs);
     awaitedLogs.clear();
     Map<Node, List<PartitionLog>> logsByLeader = new HashMap<>();
@@ -84,11 +82,9 @@ final class HeadRequests implements AutoCloseable {
       Request pending = pendingRequests.get(log);
       if (shard >= partitionCount) {
         reportFailure(
-            log,
-            "the topic has only " + partitionCount + " partitions; check source.shards",
-            output);
+            log, "the topic has only " + partitionCount + " partitions; check source.shards", sink);
       } else if (leader == null || leader.isEmpty()) {
-        reportFailure(log, "no broker is its leader", output);
+        reportFailure(log, "no broker is its leader", sink);
       } else if (pending == null || !pending.leader().equals(leader)) {
         logsByLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(log);
       }
@@ -96,10 +92,9 @@ final class HeadRequests implements AutoCloseable {
     logsByLeader.forEach((leader, leaderLogs) -> sendToLeader(leader, leaderLogs, topic));
   }
 
-  void applyResponses(CleanupPolicy policy, SourceBatch output) {
+  void applyResponses(CleanupPolicy policy, SourceSink sink) {
     Map<Admin, Long> connectionCounts = new HashMap<>();
     Map<Node, IOException> failuresByLeader = new HashMap<>();
-    List<Response> disconnections = new ArrayList<>();
     for (Response response : responses) {
       PartitionLog log = response.log();
       Request request = response.request();
@@ -109,15 +104,16 @@ final class HeadRequests implements AutoCloseable {
       awaitedLogs.remove(log);
       if (response.failure() instanceof FencedLeaderEpochException) {
         // The leader has changed. The next read asks again, with new metadata.
-        disconnections.add(response);
+        client.disconnectLeader(request.leader(), request.admin());
         failedLogs.add(log);
         continue;
       }
       if (response.head() == null) {
         if (response.failure() instanceof TimeoutException) {
-          disconnections.add(response);
+          client.disconnectLeader(request.leader(), request.admin());
         }
-        reportMissingHead(log, response, output);
+        reportFailure(
+            log, "broker " + request.leader().id() + " gave no head: " + response.failure(), sink);
         continue;
       }
       Connection connection =
@@ -125,14 +121,13 @@ final class HeadRequests implements AutoCloseable {
               request.leader(),
               request.admin(),
               connectionCounts.computeIfAbsent(request.admin(), HeadClient::countConnections));
-      if (verifyLog(log, connection, response.head(), failuresByLeader, output)
+      if (verifyLog(log, connection, response.head(), failuresByLeader, sink)
           && (request.hasStartOffset() || !log.needsStartOffset())) {
         failedLogs.remove(log);
-        log.acceptHead(response.head(), request.offset(), policy, output);
+        log.acceptHead(response.head(), request.offset(), policy, sink);
       }
     }
     responses.clear();
-    disconnections.forEach(response -> disconnectLeader(response, output));
   }
 
   @Override
@@ -140,40 +135,13 @@ final class HeadRequests implements AutoCloseable {
     client.close();
   }
 
-  /**
-   * Closes the client that gave {@code response}, and forgets its other requests. They would fail
-   * because of the closing, which says nothing about the broker.
-   */
-  private void disconnectLeader(Response response, SourceBatch output) {
-    Admin admin = response.request().admin();
-    for (PartitionLog log :
-        List.copyOf(
-            Maps.filterValues(pendingRequests, request -> request.admin().equals(admin))
-                .keySet())) {
-      pendingRequests.remove(log);
-      awaitedLogs.remove(log);
-      failedLogs.add(log);
-      if (response.failure() instanceof TimeoutException) {
-        reportMissingHead(log, response, output);
-      }
-    }
-    client.disconnectLeader(response.request().leader(), admin);
-  }
-
-  private void reportMissingHead(PartitionLog log, Response response, SourceBatch output) {
-    reportFailure(
-        log,
-        "broker " + response.request().leader().id() + " gave no head: " + response.failure(),
-        output);
-  }
-
   /** Returns whether {@code head} is of the log that was read. A failing leader is asked once. */
   private boolean verifyLog(
       PartitionLog log,
       Connection connection,
-      LeaderHead head,
+      Head head,
       Map<Node, IOException> failuresByLeader,
-      SourceBatch output) {
+      SourceSink sink) {
     if (log.getContinuity().isVerified(connection)) {
       return true;
     }
@@ -196,11 +164,11 @@ final class HeadRequests implements AutoCloseable {
         log,
         "broker %d did not return the last record that was read: %s"
             .formatted(connection.leader().id(), failure.getMessage()),
-        output);
+        sink);
     return false;
   }
 
-  private static LeaderHead checkEpoch(LeaderHead head, @Nullable Integer confirmedEpoch) {
+  private static Head checkEpoch(Head head, @Nullable Integer confirmedEpoch) {
     if (confirmedEpoch == null || head.leaderEpoch() < confirmedEpoch) {
       throw new FencedLeaderEpochException(
           "leader epoch " + head.leaderEpoch() + " is not confirmed");
@@ -244,11 +212,10 @@ final class HeadRequests implements AutoCloseable {
             });
   }
 
-  private void reportFailure(PartitionLog log, String cause, SourceBatch output) {
+  private void reportFailure(PartitionLog log, String cause, SourceSink sink) {
     failedLogs.add(log);
     log.clearTarget();
-    output
-        .getShard(log.getPartition().partition())
-        .setProblem(ShardProblem.unavailable("partition " + log.getPartition() + ": " + cause));
+    sink.markUnavailable(
+        log.getPartition().partition(), "partition " + log.getPartition() + ": " + cause);
   }
 }

@@ -48,7 +48,6 @@ final class HoleInspection {
   private long compactionEndOffset;
 
   private boolean hasAbortedBatch;
-  private boolean hasFollowerAnswer;
   private @Nullable String failure;
   private boolean isCorrupt;
 
@@ -142,15 +141,6 @@ final class HoleInspection {
     if (hasEdge() && offsetCount == edges.getFirst().endOffset() - edges.getFirst().startOffset()) {
       searches.clear();
     }
-  }
-
-  void recordFollowerAnswer() {
-    hasFollowerAnswer = true;
-  }
-
-  /** Returns whether an edge may hide a batch, and no follower has shown its own records there. */
-  boolean hasUnconfirmedEdge() {
-    return hasEdge() && hasCompaction() && !hasFollowerAnswer;
   }
 
   /** Compaction keeps the offset range of a batch, so it is the same on every intact replica. */

@@ -3,15 +3,10 @@ package dev.catchup.connector.kafka.source;
 import dev.catchup.connector.kafka.client.Completions;
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.connector.kafka.source.TopicWatcher.Snapshot;
-import dev.catchup.connector.support.pacing.Polling;
 import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.ShardId;
-import dev.catchup.spi.source.CompactionProbe;
-import dev.catchup.spi.source.ResumePoint;
-import dev.catchup.spi.source.SourceBatch;
-import dev.catchup.spi.source.SourceEvent;
-import dev.catchup.spi.source.SourceReader;
-import dev.catchup.spi.source.Suspendable;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
+import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -21,10 +16,7 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /** Follows a topic by name, and starts new histories when it is re-created. */
-final class KafkaSourceReader implements SourceReader, CompactionProbe, Suspendable {
-  /** Between the requests for heads of a poll that waits. */
-  private static final Duration IDLE_INTERVAL = Duration.ofMillis(100);
-
+final class KafkaSourceReader implements SourceReader {
   private static final Duration SNAPSHOT_POLL_TIMEOUT = Duration.ofMillis(20);
 
   private final KafkaSettings settings;
@@ -35,7 +27,6 @@ final class KafkaSourceReader implements SourceReader, CompactionProbe, Suspenda
   private final TopicWatcher watcher;
   private Map<Integer, ResumePoint> resumePoints;
   private @Nullable TopicReader topicReader;
-  private boolean hasStatedCompaction;
 
   KafkaSourceReader(
       KafkaSource source,
@@ -56,24 +47,17 @@ final class KafkaSourceReader implements SourceReader, CompactionProbe, Suspenda
   }
 
   @Override
-  public void poll(SourceBatch output, Duration maxWait, Duration readTimeout) throws IOException {
-    Polling.pollSource(output, maxWait, IDLE_INTERVAL, () -> readEntries(output, readTimeout));
-  }
-
-  private void readEntries(SourceBatch output, Duration timeout) throws IOException {
+  public void readEntries(SourceSink sink, Duration timeout) throws IOException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     try {
       Snapshot snapshot = awaitSnapshot(deadlineNanos);
       if (snapshot != null) {
         checkPartitionCount(snapshot);
-        if (snapshot.policy().isCompacted() && !hasStatedCompaction) {
+        if (snapshot.policy().isCompacted()) {
           // min.compaction.lag.ms counts from a record's timestamp, which its producer chooses.
-          shards.forEach(
-              shard ->
-                  output.getShard(shard).addEvent(new SourceEvent.CompactionPolicy(Duration.ZERO)));
-          hasStatedCompaction = true;
+          sink.setCompactionAge(Duration.ZERO);
         }
-        selectTopicReader(snapshot).readToHeads(snapshot, deadlineNanos, output);
+        selectTopicReader(snapshot).readToHeads(snapshot, deadlineNanos, sink);
       }
     } catch (KafkaException e) {
       throw createReadException(e);
@@ -88,8 +72,7 @@ final class KafkaSourceReader implements SourceReader, CompactionProbe, Suspenda
   }
 
   @Override
-  public long[] findRemovedPositions(ShardId id, long[] ascendingPositions) throws IOException {
-    int shard = id.number();
+  public long[] findRemovedPositions(int shard, long[] ascendingPositions) throws IOException {
     Snapshot snapshot = watcher.getSnapshot();
     if (snapshot == null
         || topicReader == null
@@ -106,16 +89,14 @@ final class KafkaSourceReader implements SourceReader, CompactionProbe, Suspenda
   }
 
   @Override
-  public Set<ShardId> suspendShards(Set<ShardId> candidates) {
-    return topicReader == null
-        ? Set.of()
-        : ShardId.ofNumbers(topicReader.suspendShards(ShardId.listNumbers(candidates)));
+  public Set<Integer> suspendShards(Set<Integer> candidates) {
+    return topicReader == null ? Set.of() : topicReader.suspendShards(candidates);
   }
 
   @Override
-  public void resumeShards(Map<ShardId, ResumePoint> points) {
+  public void resumeShards(Map<Integer, ResumePoint> points) {
     if (topicReader != null) {
-      topicReader.resumeShards(ShardId.indexByNumber(points));
+      topicReader.resumeShards(points);
     }
   }
 

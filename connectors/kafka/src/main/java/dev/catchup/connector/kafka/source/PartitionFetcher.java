@@ -5,8 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.catchup.connector.kafka.client.BatchClient;
 import dev.catchup.connector.kafka.client.CleanupPolicy;
 import dev.catchup.connector.kafka.source.TopicWatcher.Snapshot;
-import dev.catchup.spi.ShardProblem;
-import dev.catchup.spi.source.SourceBatch;
+import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -34,7 +33,6 @@ final class PartitionFetcher implements AutoCloseable {
   private final HoleInspector holeInspector;
   private final FollowerReader followerReader;
   private final PendingReader pendingReader;
-  private final ReplicaSizeChecker sizeChecker;
   private final BrokerBudgets budgets;
   private final String topic;
   private final Map<TopicPartition, PartitionLog> logs = new HashMap<>();
@@ -65,7 +63,6 @@ final class PartitionFetcher implements AutoCloseable {
     followerReader = new FollowerReader(batchClient);
     this.topic = topic;
     pendingReader = new PendingReader(batchClient);
-    sizeChecker = new ReplicaSizeChecker(batchClient, budgets);
     partitionLogs.forEach(log -> logs.put(log.getPartition(), log));
   }
 
@@ -74,16 +71,15 @@ final class PartitionFetcher implements AutoCloseable {
   }
 
   /** Polls once. Returns false, without any request, if no partition may be read. */
-  boolean fetchRecords(Duration timeout, Snapshot snapshot, SourceBatch output) {
+  boolean fetchRecords(Duration timeout, Snapshot snapshot, SourceSink sink) {
     TopicDescription description = snapshot.description();
-    checkSuspectPartitions(description, output);
-    boolean hasPendingEntries = pendingReader.readPages(logs.values(), description, output);
-    boolean hasCheckedSize = sizeChecker.runSteps(logs.values(), description, output);
-    updatePausedPartitions(description, output);
+    checkSuspectPartitions(description, sink);
+    boolean hasPendingEntries = pendingReader.readPages(logs.values(), description, sink);
+    updatePausedPartitions(description, sink);
     if (resumedPartitions.isEmpty()) {
-      return hasPendingEntries || hasCheckedSize || !deferredPartitions.isEmpty();
+      return hasPendingEntries || !deferredPartitions.isEmpty();
     }
-    ConsumerRecords<byte[], byte[]> records = pollRecords(timeout, description, output);
+    ConsumerRecords<byte[], byte[]> records = pollRecords(timeout, description, sink);
     CleanupPolicy policy = snapshot.policy();
     Map<PartitionLog, HoleInspection> holes = new HashMap<>();
     for (var next : records.nextOffsets().entrySet()) {
@@ -103,17 +99,17 @@ final class PartitionFetcher implements AutoCloseable {
       HoleFill fill = fills.get(log);
       if (inspection.getFailure() != null) {
         log.rejectRecords(inspection.isCorrupt());
-        reportFailure(partition, inspection.getFailure(), description, output);
+        reportFailure(partition, inspection.getFailure(), description, sink);
         continue;
       }
       long startOffset = log.getNextOffset();
       long startLookupByteCount = log.getWriter().getLookupByteCount();
       try {
         log.acceptRecords(
-            records.records(partition), next.getValue(), inspection, fill, policy, output);
+            records.records(partition), next.getValue(), inspection, fill, policy, sink);
       } catch (IOException e) {
         log.resetPosition();
-        reportFailure(partition, String.valueOf(e.getMessage()), description, output);
+        reportFailure(partition, String.valueOf(e.getMessage()), description, sink);
       }
       long lookupByteCount = log.getWriter().getLookupByteCount() - startLookupByteCount;
       budgets.chargeRead(
@@ -169,7 +165,7 @@ final class PartitionFetcher implements AutoCloseable {
     return holesByLeader;
   }
 
-  private void updatePausedPartitions(TopicDescription description, SourceBatch output) {
+  private void updatePausedPartitions(TopicDescription description, SourceSink sink) {
     if (!deferredPartitions.isEmpty()) {
       deferredPartitions.removeFirst();
     }
@@ -180,7 +176,7 @@ final class PartitionFetcher implements AutoCloseable {
     Set<PartitionLog> admittedLogs = budgets.admitReads(dueLogs, description);
     for (PartitionLog log : dueLogs) {
       if (!admittedLogs.contains(log) && waitingLogs.add(log)) {
-        budgets.reportWait(log, description, output);
+        budgets.reportWait(log, description, sink);
       }
     }
     logs.forEach(
@@ -195,7 +191,7 @@ final class PartitionFetcher implements AutoCloseable {
   }
 
   private ConsumerRecords<byte[], byte[]> pollRecords(
-      Duration timeout, TopicDescription description, SourceBatch output) {
+      Duration timeout, TopicDescription description, SourceSink sink) {
     try {
       return consumer.getClient().poll(timeout);
     } catch (OffsetOutOfRangeException e) {
@@ -204,12 +200,12 @@ final class PartitionFetcher implements AutoCloseable {
           getLog(partition).recordTruncation();
         }
         failPartition(
-            partition, "the log was trimmed or truncated at the read offset", description, output);
+            partition, "the log was trimmed or truncated at the read offset", description, sink);
       }
     } catch (KafkaException e) {
       // For a corrupt batch, only the cause states the offset and the checksums.
       Throwable cause = e.getCause() == null ? e : e.getCause();
-      failPartition(findPartition(e), "fetch failed: " + cause.getMessage(), description, output);
+      failPartition(findPartition(e), "fetch failed: " + cause.getMessage(), description, sink);
     } catch (IllegalArgumentException _) {
       // The client names no partition, and loses the records that the poll had already collected.
       suspectPartitions.addAll(resumedPartitions);
@@ -218,7 +214,7 @@ final class PartitionFetcher implements AutoCloseable {
     return ConsumerRecords.empty();
   }
 
-  private void checkSuspectPartitions(TopicDescription description, SourceBatch output) {
+  private void checkSuspectPartitions(TopicDescription description, SourceSink sink) {
     Map<Node, Map<TopicPartition, Long>> offsetsByLeader = new HashMap<>();
     for (TopicPartition partition : suspectPartitions) {
       Node leader = findLeader(partition, description);
@@ -239,7 +235,7 @@ final class PartitionFetcher implements AutoCloseable {
                 "a base offset is corrupt: it is negative in a batch at or after offset "
                     + offsets.get(partition),
                 description,
-                output);
+                sink);
           }
         });
   }
@@ -256,9 +252,9 @@ final class PartitionFetcher implements AutoCloseable {
   }
 
   private void failPartition(
-      TopicPartition partition, String cause, TopicDescription description, SourceBatch output) {
+      TopicPartition partition, String cause, TopicDescription description, SourceSink sink) {
     resetPartitions(Set.of(partition));
-    reportFailure(partition, cause, description, output);
+    reportFailure(partition, cause, description, sink);
   }
 
   private void resetPartitions(Set<TopicPartition> partitions) {
@@ -281,12 +277,10 @@ final class PartitionFetcher implements AutoCloseable {
   }
 
   static void reportFailure(
-      TopicPartition partition, String cause, TopicDescription description, SourceBatch output) {
+      TopicPartition partition, String cause, TopicDescription description, SourceSink sink) {
     Node leader = findLeader(partition, description);
     String location = leader == null ? "" : " on broker " + leader.id();
-    output
-        .getShard(partition.partition())
-        .setProblem(ShardProblem.unavailable("partition " + partition + location + ": " + cause));
+    sink.markUnavailable(partition.partition(), "partition " + partition + location + ": " + cause);
   }
 
   private PartitionLog getLog(TopicPartition partition) {

@@ -1,21 +1,15 @@
 package dev.catchup.connector.kafka.source;
 
-import static dev.catchup.connector.kafka.client.LeaderHead.NO_EPOCH;
+import static dev.catchup.connector.kafka.client.Head.NO_EPOCH;
 
 import dev.catchup.connector.kafka.client.CleanupPolicy;
-import dev.catchup.connector.kafka.client.LeaderHead;
-import dev.catchup.connector.kafka.format.Change;
+import dev.catchup.connector.kafka.client.Head;
 import dev.catchup.connector.kafka.format.RecordFormat;
 import dev.catchup.spi.OpenTransaction;
-import dev.catchup.spi.ShardProblem;
-import dev.catchup.spi.source.Head;
-import dev.catchup.spi.source.HeadCondition;
-import dev.catchup.spi.source.ResumePoint;
-import dev.catchup.spi.source.SourceBatch;
-import dev.catchup.spi.source.SourceEvent;
-import dev.catchup.spi.source.TransferResult;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceSink;
+import dev.catchup.spi.TransferResult;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +24,7 @@ final class PartitionLog {
   private static final long MAX_LOOKUP_BYTE_COUNT = 4 << 20;
 
   private final TopicPartition partition;
-  private final PartitionHistory history;
+  private final String topicId;
   private final TopicConsumer consumer;
   private final RecordFormat format;
   private final EntryWriter writer;
@@ -40,8 +34,9 @@ final class PartitionLog {
   private final LogContinuity continuity = new LogContinuity();
   private CompactionTracker compaction = new CompactionTracker();
   private TruncatedOffsets truncatedOffsets = new TruncatedOffsets();
-
+  private String historyId;
   private boolean hasHistory;
+  private boolean isTruncated;
 
   /** Whether the consumer is positioned; if not, the next head includes the log start offset. */
   private boolean isPositioned;
@@ -59,12 +54,11 @@ final class PartitionLog {
   private int headEpoch = NO_EPOCH;
   private boolean hasRequestedTransfer;
 
+  /** The offset that a truncation in another partition has taken before any record; or -1. */
+  private long truncationOffset = -1;
+
   private boolean isRereadingLastEntry;
-  private @Nullable LeaderHead target;
-
-  /** Must end before the next head is reported. */
-  private @Nullable ReplicaSizeCheck sizeCheck;
-
+  private @Nullable Head target;
   private long lastReadNanos;
 
   PartitionLog(
@@ -74,12 +68,12 @@ final class PartitionLog {
       RecordFormat format,
       EntryWriter writer) {
     this.partition = partition;
-
+    this.topicId = topicId;
     this.consumer = consumer;
     this.format = format;
     this.writer = writer;
     pending = new PendingLog(partition, format);
-    history = new PartitionHistory(topicId);
+    historyId = topicId;
   }
 
   TopicPartition getPartition() {
@@ -128,54 +122,44 @@ final class PartitionLog {
   }
 
   boolean isAtHead() {
-    return target != null && !needsRecords() && !needsPendingEntries() && sizeCheck == null;
-  }
-
-  /** Returns the check that is due, now that the records have been read. */
-  @Nullable ReplicaSizeCheck findSizeCheck() {
-    return target != null && !needsRecords() ? sizeCheck : null;
-  }
-
-  /** Reads the log again if a batch that was hidden has been repaired. */
-  void endSizeCheck() {
-    if (sizeCheck != null && sizeCheck.hasFoundBatch()) {
-      discardHistory();
-    }
-    sizeCheck = null;
+    return target != null && !needsRecords() && !needsPendingEntries();
   }
 
   /** Returns whether no read is in progress, and none has found a fault that is not handled yet. */
   boolean isIdle() {
-    return target == null && hasHistory && isPositioned && !hasSeenCorruption && sizeCheck == null;
+    return target == null && hasHistory && isPositioned && !hasSeenCorruption;
   }
 
   /** Continues from {@code point}, unless it belongs to another topic or token format. */
   void resumeFrom(ResumePoint point) {
-    ResumeToken token = ResumeToken.parseToken(point, !format.hasTruncations()).orElse(null);
+    ResumeToken token =
+        ResumeToken.parseToken(point.token(), !format.hasTruncations()).orElse(null);
     if (token == null
-        || !history.isOfTopic(point.historyId())
+        || !point.historyId().startsWith(topicId)
         || !writer.getColumns().restoreColumns(token.columns())) {
       return;
     }
-    history.continueHistory(point.historyId());
+    historyId = point.historyId();
     hasHistory = true;
+    isTruncated = false;
     hasSeenCorruption = false;
-    // A truncation in another partition may have taken the next offset.
-    moveToOffset(token.nextOffset() == point.position() ? point.position() : point.position() + 1);
+    truncationOffset = token.nextOffset() == point.position() ? point.position() : -1;
+    moveToOffset(truncationOffset < 0 ? point.position() + 1 : truncationOffset);
     continuity.resumeFrom(token.lastRecord());
     lastEpoch = token.nextOffset() == nextOffset ? token.leaderEpoch() : NO_EPOCH;
-    writer.seekToOffset(nextOffset, token.tables());
+    writer.seekToOffset(
+        nextOffset, token.lastTruncation(), token.lastEvent(), token.isLastTruncationForeign());
     long ageMillis = Math.max(0, System.currentTimeMillis() - token.timeMillis());
     long headNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
     compaction.recordHeadReached(headNanos);
     backlog.resumeAt(nextOffset, headNanos);
-    truncatedOffsets.recordHead(nextOffset, token.tables().findLastEvent(Change.UNKNOWN_TABLE));
+    truncatedOffsets.recordHead(nextOffset, token.lastEvent());
   }
 
   /** Seeking reads the last entry again, so a partition that has not moved keeps its position. */
   void resumeAfterSuspension(ResumePoint point) {
     long suspendedOffset = nextOffset;
-    boolean isSameHistory = point.historyId().equals(history.getId());
+    boolean isSameHistory = point.historyId().equals(historyId);
     resumeFrom(point);
     if (nextOffset != suspendedOffset || !isSameHistory) {
       resetPosition();
@@ -183,7 +167,7 @@ final class PartitionLog {
   }
 
   /** Sets the next target. {@code offsetAtRequest} is {@code nextOffset} before the request. */
-  void acceptHead(LeaderHead head, long offsetAtRequest, CleanupPolicy policy, SourceBatch output) {
+  void acceptHead(Head head, long offsetAtRequest, CleanupPolicy policy, SourceSink sink) {
     if (hasHistory && head.endOffset() < offsetAtRequest) {
       recordTruncation();
       return;
@@ -199,17 +183,17 @@ final class PartitionLog {
     if (!isPositioned) {
       logStartOffset = head.startOffset();
     }
-    if (!hasHistory && awaitsTransfer(head, output)) {
+    if (!hasHistory && awaitsTransfer(head, sink)) {
       return;
     }
     if (!hasHistory) {
-      beginHistory(head, policy, output);
+      beginHistory(head, policy, sink);
     }
     if (!isPositioned || (head.leaderEpoch() != headEpoch && !hasUnreadEntries)) {
       seekConsumer(head);
     }
     if (head.leaderEpoch() != headEpoch) {
-      discardPendingEntries(output);
+      discardPendingEntries(sink);
     }
     headEpoch = head.leaderEpoch();
     backlog.acceptHead(head.endOffset(), head.requestedNanos());
@@ -250,7 +234,7 @@ final class PartitionLog {
       HoleInspection holes,
       @Nullable HoleFill fill,
       CleanupPolicy policy,
-      SourceBatch output)
+      SourceSink sink)
       throws IOException {
     if (hasSeenCorruption
         || (holes.hasCompaction() && compaction.canTombstonesHaveExpired(policy))) {
@@ -260,18 +244,15 @@ final class PartitionLog {
     if (holes.hasCompaction()) {
       compaction.recordHole();
     }
-    if (holes.hasUnconfirmedEdge() && sizeCheck == null) {
-      sizeCheck = new ReplicaSizeCheck(partition);
-    }
     OffsetRange edge = holes.findEdgeBeforeAbort();
     if (fill == null && edge != null) {
-      deliverPrefix(records, edge.endOffset(), output);
+      deliverPrefix(records, edge.endOffset(), sink);
     } else if (fill == null) {
-      deliverRecords(records, next, !backlog.isEmpty(), output);
+      deliverRecords(records, next, !backlog.isEmpty(), sink);
     } else if (fill.coversRange() && !holes.hasEdge()) {
-      deliverRecords(fill.mergeRecords(records), next, false, output);
+      deliverRecords(fill.mergeRecords(records), next, false, sink);
     } else {
-      deliverPrefix(fill.mergeRecords(records), fill.getNextOffset(), output);
+      deliverPrefix(fill.mergeRecords(records), fill.getNextOffset(), sink);
     }
   }
 
@@ -280,9 +261,8 @@ final class PartitionLog {
     return isAtHead() && topicConfirmedNanos - lastReadNanos >= 0;
   }
 
-  void reportHead(
-      long topicConfirmedNanos, List<HeadCondition> topicConditions, SourceBatch output) {
-    LeaderHead head = target;
+  void reportHead(long topicConfirmedNanos, SourceSink sink) {
+    Head head = target;
     if (head == null || !canReportHead(topicConfirmedNanos)) {
       return;
     }
@@ -292,40 +272,33 @@ final class PartitionLog {
       return;
     }
     // Entries past the target are committed too; including them keeps the token exact.
-    try {
-      writer.applyForeignTruncations(EventOrder.END, nextOffset, output);
-    } catch (IOException e) {
-      output
-          .getShard(partition.partition())
-          .setProblem(ShardProblem.unavailable("partition " + partition + ": " + e.getMessage()));
-      return;
+    if (writer.applyLastTruncation(nextOffset, sink)) {
+      truncationOffset = nextOffset;
     }
-    PartitionTables tables = writer.getTables();
-    long position =
-        tables.findForeignTruncations(nextOffset).isEmpty() ? nextOffset - 1 : nextOffset;
+    long position = Math.max(nextOffset - 1, truncationOffset);
     if (compaction.recordSynchronization()) {
-      output.getShard(partition.partition()).addEvent(new SourceEvent.Compaction(position));
+      sink.markCompacted(partition.partition(), position);
     }
     followers.resetSelection();
-    truncatedOffsets.recordHead(nextOffset, tables.findLastEvent(Change.UNKNOWN_TABLE));
+    truncatedOffsets.recordHead(nextOffset, writer.getLastEvent());
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - head.requestedNanos());
     ResumeToken token =
         new ResumeToken(
             nextOffset,
             lastEpoch,
             System.currentTimeMillis() - ageMillis,
-            tables,
+            writer.getLastTruncation(),
+            writer.getLastEvent(),
+            writer.isLastTruncationForeign(),
             continuity.getLastRecord(),
-            writer.getColumns().stateColumns(output));
-    List<HeadCondition> conditions = new ArrayList<>(topicConditions);
+            writer.getColumns().stateColumns(sink));
     OpenTransaction transaction = pending.findOpenTransaction(nextOffset);
     if (transaction != null) {
-      conditions.add(new HeadCondition.HeldBack(transaction));
+      sink.markOpenTransaction(partition.partition(), transaction);
     }
     hasRequestedTransfer = false;
-    output
-        .getShard(partition.partition())
-        .addEvent(new Head(position, head.requestedNanos(), token.formatToken(), conditions));
+    sink.markSynchronized(
+        partition.partition(), position, head.requestedNanos(), token.formatToken());
   }
 
   /** Stops reading until the next head arrives. */
@@ -340,23 +313,15 @@ final class PartitionLog {
     clearTarget();
   }
 
-  /** Reads the log again if a truncation cannot be applied to what has been delivered. */
-  void checkTruncations(TableTruncations truncations) {
-    Optional<String> missedTable = writer.findMissedTruncation();
-    missedTable
-        .filter(table -> !writer.getTables().hasOtherRows(table))
-        .ifPresent(
-            table ->
-                truncatedOffsets.applyTruncation(
-                    truncations.findLastBefore(table, EventOrder.END)));
-    if (missedTable.isPresent() || writer.hasUnknownTruncatedRows()) {
-      discardHistory();
-    }
+  /** Reads the log again, since events that follow {@code truncation} were delivered before it. */
+  void recordMissedTruncation(EventOrder truncation) {
+    truncatedOffsets.applyTruncation(truncation);
+    discardHistory();
   }
 
   void recordTruncation() {
     truncatedOffsets = new TruncatedOffsets();
-    history.recordTruncation();
+    isTruncated = true;
     discardHistory();
   }
 
@@ -364,21 +329,19 @@ final class PartitionLog {
   void discardHistory() {
     hasHistory = false;
     continuity.resumeFrom(RecordChecksum.NONE);
-    writer.seekToOffset(nextOffset, PartitionTables.createEmpty());
+    writer.seekToOffset(nextOffset, EventOrder.START, EventOrder.START, false);
     resetPosition();
   }
 
   /**
    * Returns true until a peer's state is in the sink and a new head can verify it, or none has one.
    */
-  private boolean awaitsTransfer(LeaderHead head, SourceBatch output) {
+  private boolean awaitsTransfer(Head head, SourceSink sink) {
     if (hasRequestedTransfer) {
       return false;
     }
     TransferResult result =
-        output
-            .getShard(partition.partition())
-            .requestTransfer(history.deriveId(head), head.startOffset() - 1);
+        sink.requestTransfer(partition.partition(), deriveHistoryId(head), head.startOffset() - 1);
     hasRequestedTransfer = !(result instanceof TransferResult.Pending);
     if (result instanceof TransferResult.Completed(ResumePoint point)) {
       resumeFrom(point);
@@ -387,30 +350,39 @@ final class PartitionLog {
     return !(result instanceof TransferResult.Unavailable);
   }
 
+  private String deriveHistoryId(Head head) {
+    if (!isTruncated) {
+      return historyId;
+    }
+    // Every reader that sees this truncation under the same leader derives the same ID.
+    String epochId = topicId + "." + head.leaderEpoch();
+    return historyId.startsWith(epochId) ? historyId + "+" : epochId;
+  }
+
   /** An unclean election may have dropped them, and nothing below them. They are read again. */
-  private void discardPendingEntries(SourceBatch output) {
+  private void discardPendingEntries(SourceSink sink) {
     pending = new PendingLog(partition, format);
     pending.advanceTo(nextOffset);
-    output.getShard(partition.partition()).addEvent(new SourceEvent.PendingReset());
+    sink.clearPendingEntries(partition.partition());
   }
 
   private void moveToOffset(long offset) {
     nextOffset = offset;
-    sizeCheck = null;
     followers.unpinFollower();
     compaction = new CompactionTracker();
     pending = new PendingLog(partition, format);
     pending.advanceTo(offset);
   }
 
-  private void beginHistory(LeaderHead head, CleanupPolicy policy, SourceBatch output) {
-    history.continueHistory(history.deriveId(head));
+  private void beginHistory(Head head, CleanupPolicy policy, SourceSink sink) {
+    historyId = deriveHistoryId(head);
+    isTruncated = false;
     hasSeenCorruption = false;
     hasHistory = true;
-
+    truncationOffset = -1;
     moveToOffset(head.startOffset());
     lastEpoch = NO_EPOCH;
-    writer.seekToOffset(nextOffset, PartitionTables.createEmpty());
+    writer.seekToOffset(nextOffset, EventOrder.START, EventOrder.START, false);
     writer.getColumns().resetColumns();
     continuity.resumeFrom(RecordChecksum.NONE);
     compaction.recordRebuildStart(head);
@@ -420,17 +392,14 @@ final class PartitionLog {
     if (head.startOffset() > 0 && (isComplete || policy.isCompacted())) {
       compaction.recordHole();
     }
-    output
-        .getShard(partition.partition())
-        .addEvent(
-            new SourceEvent.HistoryStart(history.getId(), isComplete ? 0 : head.startOffset()));
+    sink.beginHistory(partition.partition(), historyId, isComplete ? 0 : head.startOffset());
   }
 
   /**
    * The consumer compares leader epochs only when it fetches. A log that was truncated and refilled
    * to the same length would cause no fetch, so its last entry is read again.
    */
-  private void seekConsumer(LeaderHead head) {
+  private void seekConsumer(Head head) {
     isRereadingLastEntry =
         lastEpoch != NO_EPOCH && nextOffset == head.endOffset() && nextOffset > head.startOffset();
     seekToOffset(isRereadingLastEntry ? nextOffset - 1 : nextOffset);
@@ -447,14 +416,11 @@ final class PartitionLog {
    * marker, without which a fetch from below it drops committed batches.
    */
   private void deliverPrefix(
-      List<ConsumerRecord<byte[], byte[]>> records, long endOffset, SourceBatch output)
+      List<ConsumerRecord<byte[], byte[]>> records, long endOffset, SourceSink sink)
       throws IOException {
     OffsetAndMetadata end = new OffsetAndMetadata(endOffset);
     deliverRecords(
-        records.stream().filter(record -> record.offset() < endOffset).toList(),
-        end,
-        false,
-        output);
+        records.stream().filter(record -> record.offset() < endOffset).toList(), end, false, sink);
     lastEpoch = NO_EPOCH;
     consumer.getClient().seek(partition, end);
   }
@@ -463,7 +429,7 @@ final class PartitionLog {
       List<ConsumerRecord<byte[], byte[]>> records,
       OffsetAndMetadata next,
       boolean limitsLookups,
-      SourceBatch output)
+      SourceSink sink)
       throws IOException {
     long endLookupByteCount = writer.getLookupByteCount() + MAX_LOOKUP_BYTE_COUNT;
     for (ConsumerRecord<byte[], byte[]> record : records) {
@@ -473,7 +439,7 @@ final class PartitionLog {
         return;
       }
       if (record.offset() >= nextOffset) {
-        writer.writeRecord(record, output);
+        writer.writeRecord(record, sink);
         continuity.recordDelivery(record);
         nextOffset = record.offset() + 1;
         lastEpoch = record.leaderEpoch().orElse(NO_EPOCH);

@@ -5,11 +5,9 @@ import dev.catchup.connector.kafka.client.Completions;
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.connector.kafka.client.RecordFetcher;
 import dev.catchup.connector.kafka.format.RecordFormat;
-import dev.catchup.connector.kafka.format.ToastSearch;
 import dev.catchup.connector.kafka.source.TopicWatcher.Snapshot;
-import dev.catchup.spi.source.HeadCondition;
-import dev.catchup.spi.source.ResumePoint;
-import dev.catchup.spi.source.SourceBatch;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -56,7 +54,6 @@ final class TopicReader implements AutoCloseable {
     this.completions = completions;
     batchClient = settings.createBatchClient(clientId);
     recordFetcher = new RecordFetcher(settings, clientId);
-    ToastSearch search = new ToastSearch(format, recordFetcher);
     TopicConsumer consumer =
         new TopicConsumer(
             brokers -> settings.createConsumer(clientId, brokers),
@@ -75,7 +72,7 @@ final class TopicReader implements AutoCloseable {
                         new EntryWriter(
                             shard,
                             format,
-                            search,
+                            recordFetcher,
                             truncations,
                             new ColumnTracker(
                                 source.statesColumns(), source.statedColumns(), topicId, shard))))
@@ -107,7 +104,7 @@ final class TopicReader implements AutoCloseable {
             .filter(log -> log.isIdle() && !headRequests.isPending(log))
             .toList();
     // No head is reported unless all partitions are read, and a truncation concerns them all.
-    if (hasTruncations && (idleLogs.size() < logs.size() || !truncations.listTables().isEmpty())) {
+    if (hasTruncations && (idleLogs.size() < logs.size() || !truncations.isEmpty())) {
       return Set.of();
     }
     suspendedLogs.addAll(idleLogs);
@@ -124,21 +121,21 @@ final class TopicReader implements AutoCloseable {
   }
 
   /** Returns once each responsive shard is synchronized, at the deadline, or if the ID changes. */
-  void readToHeads(Snapshot initialSnapshot, long deadlineNanos, SourceBatch output)
+  void readToHeads(Snapshot initialSnapshot, long deadlineNanos, SourceSink sink)
       throws IOException, InterruptedException {
     headRequests.sendRequests(
         logs.stream().filter(log -> !suspendedLogs.contains(log)).toList(),
         initialSnapshot.description(),
-        output);
+        sink);
     fetcher.beginRead();
     long nextCheckNanos = System.nanoTime() + CHECK_INTERVAL_NANOS;
     Snapshot snapshot = initialSnapshot;
     while (snapshot != null && isReaderOf(snapshot)) {
-      headRequests.applyResponses(snapshot.policy(), output);
-      boolean isFetching = fetcher.fetchRecords(POLL_TIMEOUT, snapshot, output);
+      headRequests.applyResponses(snapshot.policy(), sink);
+      boolean isFetching = fetcher.fetchRecords(POLL_TIMEOUT, snapshot, sink);
       checkTableTruncations(snapshot);
       boolean isReading = isFetching || headRequests.isAwaitingResponses();
-      boolean needsCheck = reportHeads(snapshot, output);
+      boolean needsCheck = reportHeads(snapshot, sink);
       long nowNanos = System.nanoTime();
       if (needsCheck && (!isReading || nowNanos - nextCheckNanos >= 0)) {
         watcher.requestSnapshot();
@@ -183,12 +180,14 @@ final class TopicReader implements AutoCloseable {
             "partition %s truncates the table, and the event has no source.lsn to order it among %d partitions; re-create the topic"
                 .formatted(log.getPartition(), partitionCount));
       }
-      log.checkTruncations(truncations);
+      if (log.getWriter().hasMissedTruncation()) {
+        log.recordMissedTruncation(truncations.findLast());
+      }
     }
   }
 
   /** Returns whether a shard is at its head, but needs a newer check of the topic ID. */
-  private boolean reportHeads(Snapshot snapshot, SourceBatch output) {
+  private boolean reportHeads(Snapshot snapshot, SourceSink sink) {
     if (hasTruncations) {
       // An unread part of any partition may hold a truncation of the whole table.
       int partitionCount = snapshot.description().partitions().size();
@@ -199,12 +198,13 @@ final class TopicReader implements AutoCloseable {
       }
     }
     boolean needsCheck = false;
-    boolean hasForeignDeletion =
-        snapshot.description().partitions().size() > 1 && !truncations.listTables().isEmpty();
-    List<HeadCondition> conditions =
-        hasForeignDeletion ? List.of(new HeadCondition.ForeignDeletion()) : List.of();
     for (PartitionLog log : logs) {
-      log.reportHead(snapshot.requestedNanos(), conditions, output);
+      if (snapshot.description().partitions().size() > 1
+          && log.canReportHead(snapshot.requestedNanos())
+          && !truncations.isEmpty()) {
+        sink.markForeignDeletion(log.getPartition().partition());
+      }
+      log.reportHead(snapshot.requestedNanos(), sink);
       needsCheck |= log.isAtHead();
     }
     return needsCheck;

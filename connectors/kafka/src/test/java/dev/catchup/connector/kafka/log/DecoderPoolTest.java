@@ -4,20 +4,17 @@ import static dev.catchup.connector.kafka.LogDirectory.createDocument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.catchup.connector.contract.copy.CopyRecorder;
+import dev.catchup.connector.contract.RecordingCopySink;
 import dev.catchup.connector.kafka.LogDirectory;
 import dev.catchup.connector.kafka.format.Change;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHasher;
-import dev.catchup.spi.ShardId;
-import dev.catchup.spi.copy.CopyBatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -30,8 +27,8 @@ class DecoderPoolTest {
 
   @Test
   void deliversTheRowsOfOneThreadAndFailsOnlyOneShard(@TempDir Path directory) throws IOException {
-    CopyRecorder expected = readShards(directory, 1);
-    CopyRecorder actual = readShards(directory, 16);
+    RecordingCopySink expected = readShards(directory, 1);
+    RecordingCopySink actual = readShards(directory, 16);
 
     for (int shard = 1; shard < SHARD_COUNT; shard++) {
       assertThat(actual.getRows(shard)).hasSize(RECORD_COUNT).isEqualTo(expected.getRows(shard));
@@ -56,36 +53,32 @@ class DecoderPoolTest {
     BrokerLog log = (BrokerLog) logs.configureCopy();
     var checkpoint = HighWatermarkCheckpoint.EMPTY.readIfChanged(log.directory(), log.topic());
     ReplicaFollower replica = new ReplicaFollower(log, 0, null);
-    CopyRecorder sink = new CopyRecorder();
-    CopyBatch batch = new CopyBatch(Set.of(ShardId.of(0)), sink);
-    RowWriter writer = new RowWriter(Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1), batch);
+    RecordingCopySink sink = new RecordingCopySink();
+    RowWriter writer = new RowWriter(Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1), sink);
 
-    replica.readChanges(checkpoint, 0, writer, () -> true);
-    batch.flushRows();
+    replica.readChanges(checkpoint, null, writer, () -> true);
+    writer.flushCalls();
     assertThat(replica.hasBacklog()).isTrue();
     assertThat(sink.getWatermark(0)).isEqualTo(Positions.NONE);
 
-    replica.readChanges(checkpoint, 0, writer, () -> true);
-    batch.flushRows();
+    replica.readChanges(checkpoint, null, writer, () -> true);
+    writer.flushCalls();
     assertThat(replica.hasBacklog()).isFalse();
     assertThat(sink.getWatermark(0)).isEqualTo(recordCount - 1);
     assertThat(sink.getRowCallCount()).isEqualTo(recordCount);
   }
 
-  private static CopyRecorder readShards(Path directory, int coreCount) throws IOException {
+  private static RecordingCopySink readShards(Path directory, int coreCount) throws IOException {
     BrokerLog log = (BrokerLog) new LogDirectory(directory).configureCopy();
     List<ReplicaFollower> replicas =
         IntStream.range(0, SHARD_COUNT)
             .mapToObj(shard -> new ReplicaFollower(log, shard, null))
             .toList();
     RowHasher hasher = Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1);
-    CopyRecorder sink = new CopyRecorder();
-    CopyBatch batch =
-        new CopyBatch(ShardId.ofNumbers(IntStream.range(0, SHARD_COUNT).boxed().toList()), sink);
+    RecordingCopySink sink = new RecordingCopySink();
     Map<Integer, IOException> failures =
         new DecoderPool(hasher, coreCount)
-            .readReplicas(replicas, batch, (replica, writer, _) -> writeRecords(replica, writer));
-    batch.flushRows();
+            .readReplicas(replicas, sink, (replica, writer, _) -> writeRecords(replica, writer));
     assertThat(failures).containsOnlyKeys(0);
     return sink;
   }
@@ -98,7 +91,7 @@ class DecoderPoolTest {
     for (int offset = 0; offset < RECORD_COUNT; offset++) {
       String key = replica.getShard() + "-" + offset;
       Change change = Change.createChange(key.getBytes(UTF_8), createDocument(key).getBytes(UTF_8));
-      writer.writeChange(replica.getShard(), offset, change);
+      writer.writeChange(replica.getShard(), offset, change, false);
     }
   }
 }

@@ -1,7 +1,6 @@
 package dev.catchup.connector.lucene.segment;
 
-import dev.catchup.connector.lucene.row.DocumentIndex;
-import dev.catchup.spi.copy.CopyBatch;
+import dev.catchup.spi.CopySink;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.FixedBitSet;
@@ -25,11 +24,10 @@ public final class RowChanges {
   }
 
   /** Delivers the net changes: a row that a merge only moved causes no call. */
-  public void deliverTo(CopyBatch batch) {
+  public void deliverTo(CopySink sink) {
     cancelEqualRows();
-    removals.forEach(
-        set -> set.forEachDocument(document -> set.table().removeRow(document, batch)));
-    additions.forEach(set -> set.forEachDocument(document -> set.table().addRow(document, batch)));
+    removals.forEach(set -> set.forEachDocument(document -> set.table().removeRow(document, sink)));
+    additions.forEach(set -> set.forEachDocument(document -> set.table().addRow(document, sink)));
   }
 
   private static void collectDifference(

@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.connector.opensearch.document.Document;
 import dev.catchup.connector.opensearch.search.DocumentSize;
+import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.CopySink;
 import dev.catchup.spi.ExpiringHashes;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
-import dev.catchup.spi.ShardProblem;
-import dev.catchup.spi.copy.CopyBatch;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,10 +41,10 @@ final class RowEmitter {
     jsonHasher = hasher.createJsonRowHasher(positionField, new BitSet());
   }
 
-  void resetShards(CopyBatch batch) {
+  void resetShards(CopySink sink) {
     emittedRows.clear();
     rowCountsByMismatch.clear();
-    batch.getShards().forEach(CopyBatch.Shard::reset);
+    sourceShards.forEach(sink::resetShard);
   }
 
   /**
@@ -90,7 +91,7 @@ final class RowEmitter {
   }
 
   /** Makes the sink hold {@code row} under {@code rowId}, or nothing if it is null. */
-  void emitRow(KeyId rowId, @Nullable Row row, CopyBatch batch) {
+  void emitRow(KeyId rowId, @Nullable Row row, CopySink sink) {
     Row next = row != null && sourceShards.contains(row.sourceShard()) ? row : null;
     Row previous = next == null ? emittedRows.remove(rowId) : emittedRows.put(rowId, next);
     if (Objects.equals(previous, next)) {
@@ -99,19 +100,15 @@ final class RowEmitter {
     if (previous != null) {
       countMismatch(previous, -1);
       if (next == null || next.sourceShard() != previous.sourceShard()) {
-        batch.getShard(previous.sourceShard()).deleteRow(rowId);
+        sink.deleteRow(previous.sourceShard(), rowId);
       }
     }
     if (next != null) {
       countMismatch(next, 1);
       long rowHash =
           next.isDamaged() ? ExpiringHashes.alterContent(next.contentHash()) : next.contentHash();
-      batch.getShard(next.sourceShard()).putRow(rowId, next.key(), next.position(), rowHash);
+      sink.putRow(next.sourceShard(), rowId, next.key(), next.position(), rowHash);
     }
-  }
-
-  boolean hasEmittedRows() {
-    return !emittedRows.isEmpty();
   }
 
   @Nullable Row findEmittedRow(KeyId rowId) {
@@ -127,11 +124,20 @@ final class RowEmitter {
   }
 
   /** Reports the source shards that hold a document which cannot be judged. */
-  void reportMismatches(CopyBatch batch) {
+  void reportMismatches(CopySink sink) throws IOException {
     for (Mismatch mismatch : rowCountsByMismatch.keySet()) {
-      batch
-          .getShard(mismatch.sourceShard())
-          .setProblem(ShardProblem.misconfigured(mismatch.detail()));
+      sink.markMisconfigured(mismatch.sourceShard(), mismatch.detail());
+    }
+  }
+
+  void reportFailure(IOException failure, CopySink sink) throws IOException {
+    String detail = String.valueOf(failure.getMessage());
+    for (int shard : sourceShards) {
+      if (failure instanceof ConfigurationMismatchException) {
+        sink.markMisconfigured(shard, detail);
+      } else {
+        sink.markUnavailable(shard, detail);
+      }
     }
   }
 
@@ -145,7 +151,7 @@ final class RowEmitter {
     }
   }
 
-  synchronized KeyId hashText(String text) {
+  KeyId hashText(String text) {
     byte[] bytes = text.getBytes(UTF_8);
     return hasher.hashKey(bytes, 0, bytes.length);
   }

@@ -2,9 +2,6 @@ package dev.catchup.connector.opensearch.follow;
 
 import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.connector.opensearch.metadata.ReplicaStats;
-import dev.catchup.connector.opensearch.proto.ReplicaHeader;
-import dev.catchup.connector.opensearch.proto.ShardHeader;
-import dev.catchup.connector.opensearch.search.SeqNoRange;
 import dev.catchup.spi.KeyId;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -33,17 +30,10 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
       List<SavedReplica> replicas,
       Set<KeyId> pendingRowIds,
       List<Row> emittedRows,
-      List<ReplicaMerger.Divergence> divergences,
-      String analysis,
-      boolean mayHaveEarlierTerms) {}
+      List<ReplicaMerger.Divergence> divergences) {}
 
   /** One replica, as of its last read. */
-  record SavedReplica(
-      ReplicaStats stats,
-      TermAudit.Progress termProgress,
-      boolean isRetired,
-      long highestSeqNo,
-      List<Row> rows) {}
+  record SavedReplica(ReplicaStats stats, boolean isRetired, long highestSeqNo, List<Row> rows) {}
 
   private interface Encoder<T> {
     void writeValue(DataOutput output, T value) throws IOException;
@@ -53,7 +43,7 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
     T readValue(DataInput input) throws IOException;
   }
 
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 2;
 
   public static SavedIndex readIndex(DataInput input) throws IOException {
     int version = input.readInt();
@@ -63,22 +53,13 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
     }
     Map<String, SavedShard> shards = new HashMap<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      byte[] bytes = new byte[input.readInt()];
-      input.readFully(bytes);
-      ShardHeader header = ShardHeader.parseFrom(bytes);
-      List<SavedReplica> replicas = new ArrayList<>();
-      for (ReplicaHeader replica : header.getReplicasList()) {
-        replicas.add(decodeReplica(replica, readList(input, SavedIndex::readRow)));
-      }
       shards.put(
-          header.getHistoryId(),
+          input.readUTF(),
           new SavedShard(
-              replicas,
+              readList(input, SavedIndex::readReplica),
               Set.copyOf(readList(input, SavedIndex::readKey)),
               readList(input, SavedIndex::readRow),
-              readList(input, SavedIndex::readDivergence),
-              header.getAnalysis(),
-              header.getMayHaveEarlierTerms()));
+              readList(input, SavedIndex::readDivergence)));
     }
     return new SavedIndex(shards);
   }
@@ -87,23 +68,11 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
     output.writeInt(FORMAT_VERSION);
     output.writeInt(shardsByHistoryId.size());
     for (Map.Entry<String, SavedShard> entry : shardsByHistoryId.entrySet()) {
-      SavedShard shard = entry.getValue();
-      byte[] header =
-          ShardHeader.newBuilder()
-              .setHistoryId(entry.getKey())
-              .setAnalysis(shard.analysis())
-              .setMayHaveEarlierTerms(shard.mayHaveEarlierTerms())
-              .addAllReplicas(shard.replicas().stream().map(SavedIndex::encodeReplica).toList())
-              .build()
-              .toByteArray();
-      output.writeInt(header.length);
-      output.write(header);
-      for (SavedReplica replica : shard.replicas()) {
-        writeList(output, replica.rows(), SavedIndex::writeRow);
-      }
-      writeList(output, shard.pendingRowIds(), SavedIndex::writeKey);
-      writeList(output, shard.emittedRows(), SavedIndex::writeRow);
-      writeList(output, shard.divergences(), SavedIndex::writeDivergence);
+      output.writeUTF(entry.getKey());
+      writeList(output, entry.getValue().replicas(), SavedIndex::writeReplica);
+      writeList(output, entry.getValue().pendingRowIds(), SavedIndex::writeKey);
+      writeList(output, entry.getValue().emittedRows(), SavedIndex::writeRow);
+      writeList(output, entry.getValue().divergences(), SavedIndex::writeDivergence);
     }
   }
 
@@ -118,31 +87,22 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
     return new ReplicaMerger.Divergence(readRow(input), input.readLong(), input.readInt());
   }
 
-  private static ReplicaHeader encodeReplica(SavedReplica replica) {
-    return ReplicaHeader.newBuilder()
-        .setStats(RestClient.JSON.writeValueAsString(replica.stats()))
-        .setIsRetired(replica.isRetired())
-        .setHighestSeqNo(replica.highestSeqNo())
-        .setTermState(replica.termProgress().state().name())
-        .setTermStartSeqNo(replica.termProgress().range().start())
-        .setTermEndSeqNo(replica.termProgress().range().end())
-        .build();
+  private static void writeReplica(DataOutput output, SavedReplica replica) throws IOException {
+    output.writeUTF(RestClient.JSON.writeValueAsString(replica.stats()));
+    output.writeBoolean(replica.isRetired());
+    output.writeLong(replica.highestSeqNo());
+    writeList(output, replica.rows(), SavedIndex::writeRow);
   }
 
-  private static SavedReplica decodeReplica(ReplicaHeader header, List<Row> rows)
-      throws IOException {
+  private static SavedReplica readReplica(DataInput input) throws IOException {
+    ReplicaStats stats;
     try {
-      return new SavedReplica(
-          RestClient.JSON.readValue(header.getStats(), ReplicaStats.class),
-          new TermAudit.Progress(
-              TermAudit.State.valueOf(header.getTermState()),
-              new SeqNoRange(header.getTermStartSeqNo(), header.getTermEndSeqNo())),
-          header.getIsRetired(),
-          header.getHighestSeqNo(),
-          rows);
-    } catch (JacksonException | IllegalArgumentException e) {
-      throw new IOException("the checkpoint has an invalid replica", e);
+      stats = RestClient.JSON.readValue(input.readUTF(), ReplicaStats.class);
+    } catch (JacksonException e) {
+      throw new IOException("the checkpoint has invalid statistics", e);
     }
+    return new SavedReplica(
+        stats, input.readBoolean(), input.readLong(), readList(input, SavedIndex::readRow));
   }
 
   private static void writeRow(DataOutput output, Row row) throws IOException {

@@ -2,33 +2,21 @@ package dev.catchup.connector.postgresql.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.catchup.connector.postgresql.feed.ServerSession;
-import dev.catchup.connector.postgresql.integrity.IntegrityScrub;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.server.SlotLostException;
 import dev.catchup.connector.postgresql.table.CatalogVersions;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
-import dev.catchup.connector.support.pacing.Polling;
 import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.IdleMaintenance;
+import dev.catchup.spi.CopyReader;
+import dev.catchup.spi.CopySink;
 import dev.catchup.spi.RowFields;
-import dev.catchup.spi.ShardId;
 import dev.catchup.spi.SourceSchema;
-import dev.catchup.spi.copy.CopyBatch;
-import dev.catchup.spi.copy.CopyReader;
-import dev.catchup.spi.copy.FieldStorage;
-import dev.catchup.spi.copy.KeyListing;
-import dev.catchup.spi.copy.RecordLookup;
-import dev.catchup.spi.copy.SchemaDependent;
-import dev.catchup.spi.copy.Scrub;
-import dev.catchup.spi.copy.TypedStorage;
-import dev.catchup.spi.copy.Visibility;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -41,14 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Follows the tables of a copy through one slot. A table that fails affects only its own shards.
  */
-final class PostgresCopyReader
-    implements CopyReader,
-        Scrub,
-        KeyListing,
-        RecordLookup,
-        SchemaDependent,
-        TypedStorage,
-        IdleMaintenance {
+final class PostgresCopyReader implements CopyReader {
   private interface TableStep {
     void run(CopyTable table) throws SQLException, IOException;
   }
@@ -67,30 +48,29 @@ final class PostgresCopyReader
   private final List<CopyTable> tables;
   private final CopyScrub scrub;
   private final WriteVisibility visibility = new WriteVisibility();
-  private final IntegrityScrub integrity = new IntegrityScrub(this::openScrubConnection);
-  private volatile @Nullable ServerSession session;
+  private @Nullable ServerSession session;
 
   PostgresCopyReader(WatermarkSource watermarkSource, List<CopyTable> tables) {
     this.watermarkSource = watermarkSource;
     this.tables = tables;
-    scrub = new CopyScrub(tables, integrity);
+    scrub = new CopyScrub(tables);
   }
 
   @Override
-  public void setSourceSchemas(Map<ShardId, SourceSchema> schemas) {
-    Map<Integer, SourceSchema> schemasByShard = ShardId.indexByNumber(schemas);
+  public void setSourceSchema(SourceSchema schema) {
+    tables.forEach(table -> table.setSourceSchemas(Maps.toMap(table.getShards(), _ -> schema)));
+  }
+
+  @Override
+  public void setSourceSchemas(Map<Integer, SourceSchema> schemasByShard) {
     tables.forEach(table -> table.setSourceSchemas(schemasByShard));
   }
 
   @Override
-  public Visibility poll(CopyBatch batch, Duration maxWait) throws IOException {
-    return Polling.pollCopy(batch, maxWait, ServerSession.POLL_INTERVAL, () -> readChanges(batch));
-  }
-
-  private Visibility readChanges(CopyBatch batch) throws IOException {
+  public void readChanges(CopySink sink) throws IOException {
     try {
-      if (!tryReadTables(batch)) {
-        readTables(batch);
+      if (!tryReadTables(sink)) {
+        readTables(sink);
       }
     } catch (SQLException e) {
       throw Database.convertException(e);
@@ -100,20 +80,13 @@ final class PostgresCopyReader
       throw firstFailure;
     }
     for (CopyTable table : tables) {
-      table.reportFailure(batch);
+      table.reportFailure(sink);
     }
-    return visibility.getVisibility();
   }
 
   @Override
-  public Map<ShardId, List<FieldStorage>> describeFields() {
-    Map<ShardId, List<FieldStorage>> fields = new HashMap<>();
-    for (CopyTable table : tables) {
-      if (!table.getFields().isEmpty()) {
-        table.getShards().forEach(shard -> fields.put(ShardId.of(shard), table.getFields()));
-      }
-    }
-    return fields;
+  public boolean hasReadWritesBefore(long nanos) {
+    return visibility.hasReadWritesBefore(nanos);
   }
 
   @Override
@@ -129,30 +102,24 @@ final class PostgresCopyReader
   }
 
   @Override
-  public Scrub.Step scrubStorage(long maxByteCount) throws IOException {
+  public ScrubStep scrubStorage(long maxByteCount) throws IOException {
     return scrub.scrubStorage(maxByteCount);
   }
 
   @Override
-  public Duration estimateRescanDuration(long recordCount) {
-    return Duration.ZERO;
+  public void listKeys(int shard, Consumer<byte[]> consumer) throws IOException {
+    getTable(shard).listKeys(shard, consumer);
   }
 
   @Override
-  public void listKeys(ShardId shard, Consumer<byte[]> consumer) throws IOException {
-    getTable(shard.number()).listKeys(shard.number(), consumer);
-  }
-
-  @Override
-  public List<RowFields> readRecord(ShardId shard, byte[] key) throws IOException {
-    return getTable(shard.number()).readRecord(shard.number(), key);
+  public List<RowFields> readRecord(int shard, byte[] key) throws IOException {
+    return getTable(shard).readRecord(shard, key);
   }
 
   @Override
   public void close() {
     tables.forEach(CopyTable::stopFollowing);
     visibility.discardSamples();
-    integrity.close();
     if (session != null) {
       session.close();
       session = null;
@@ -160,9 +127,9 @@ final class PostgresCopyReader
   }
 
   /** Returns false if some table needs a new snapshot. */
-  private boolean tryReadTables(CopyBatch batch) throws SQLException, IOException {
+  private boolean tryReadTables(CopySink sink) throws SQLException, IOException {
     try {
-      readTables(batch);
+      readTables(sink);
       return tables.stream()
           .noneMatch(table -> table.getFailure() instanceof SnapshotRequiredException);
     } catch (SnapshotRequiredException | SlotLostException e) {
@@ -172,7 +139,7 @@ final class PostgresCopyReader
     }
   }
 
-  private void readTables(CopyBatch batch) throws SQLException, IOException {
+  private void readTables(CopySink sink) throws SQLException, IOException {
     for (CopyTable table : tables) {
       table.beginRead();
     }
@@ -180,7 +147,7 @@ final class PostgresCopyReader
       openSession();
     }
     if (!hasEveryTableFailed()) {
-      readServer(requireNonNull(session), batch);
+      readServer(requireNonNull(session), sink);
     }
     if (hasEveryTableFailed()) {
       // No table needs the slot, and the next session may choose another publication.
@@ -202,40 +169,39 @@ final class PostgresCopyReader
     }
   }
 
-  private void readServer(ServerSession server, CopyBatch batch) throws SQLException, IOException {
+  private void readServer(ServerSession server, CopySink sink) throws SQLException, IOException {
     boolean hasAuditedTable = tables.stream().anyMatch(CopyTable::isFollowing);
     for (CopyTable table : tables) {
       if (!table.isFollowing() && table.getFailure() == null) {
-        table.runStep(() -> table.scanTable(batch, hasAuditedTable));
+        table.runStep(() -> table.scanTable(sink, hasAuditedTable));
         server.sendHeartbeat();
       }
     }
-    runSteps(table -> table.finishSnapshot(READ_TIMEOUT, batch));
+    runSteps(table -> table.finishSnapshot(READ_TIMEOUT, sink));
     if (hasEveryTableFailed()) {
       return;
     }
-    ServerStatus status = readToHead(server, batch);
-    while (!continueVerifications(batch)) {
+    ServerStatus status = readToHead(server, sink);
+    while (!continueVerifications(sink)) {
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
       Database.checkInterrupt();
-      status = readToHead(server, batch);
+      status = readToHead(server, sink);
     }
     ServerStatus lastStatus = status;
-    runSteps(table -> table.reportWatermark(lastStatus, batch));
-    runSteps(table -> table.reportDamage(integrity.findDamage(table.getLocation().name()), batch));
+    runSteps(table -> table.reportWatermark(lastStatus, sink));
   }
 
-  private ServerStatus readToHead(ServerSession server, CopyBatch batch)
+  private ServerStatus readToHead(ServerSession server, CopySink sink)
       throws SQLException, IOException {
     runSteps(CopyTable::readProgress);
     long statusNanos = System.nanoTime();
     ServerStatus status = server.checkSlot();
     checkRole(status);
     long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
-    if (!server.getRouter().readToHead(status, deadlineNanos, () -> applyMessages(batch))) {
+    if (!server.getRouter().readToHead(status, deadlineNanos, () -> applyMessages(sink))) {
       throw new IOException("the change feed did not reach the head within " + READ_TIMEOUT);
     }
-    runSteps(table -> table.finishChanges(status, batch));
+    runSteps(table -> table.finishChanges(status, sink));
     visibility.recordRead(statusNanos, status, server.getRouter().getPosition());
     Map<String, String> versions =
         CatalogVersions.readVersions(
@@ -244,24 +210,24 @@ final class PostgresCopyReader
                 .filter(CopyTable::isFollowing)
                 .map(table -> table.getLocation().name())
                 .toList());
-    runSteps(table -> table.checkSchema(versions.get(table.getLocation().name()), batch));
+    runSteps(table -> table.checkSchema(versions.get(table.getLocation().name()), sink));
     return status;
   }
 
-  private boolean applyMessages(CopyBatch batch) throws IOException {
+  private boolean applyMessages(CopySink sink) throws IOException {
     boolean areAllEmpty = true;
     for (CopyTable table : tables) {
-      areAllEmpty &= table.applyMessages(batch);
+      areAllEmpty &= table.applyMessages(sink);
     }
     return areAllEmpty;
   }
 
   /** Returns false if one needs more time or more of the feed. */
-  private boolean continueVerifications(CopyBatch batch) throws IOException {
+  private boolean continueVerifications(CopySink sink) throws IOException {
     long deadlineNanos = System.nanoTime() + VERIFICATION_SLICE.toNanos();
     runSteps(
         table ->
-            table.continueVerification(Duration.ofNanos(deadlineNanos - System.nanoTime()), batch));
+            table.continueVerification(Duration.ofNanos(deadlineNanos - System.nanoTime()), sink));
     return tables.stream().noneMatch(CopyTable::needsVerification);
   }
 
@@ -276,14 +242,6 @@ final class PostgresCopyReader
       throw new ConfigurationMismatchException(
           "watermark_source is replay, but the server is not a standby");
     }
-  }
-
-  private Connection openScrubConnection() throws SQLException {
-    ServerSession current = session;
-    if (current == null) {
-      throw new SQLException("the copy has no session");
-    }
-    return current.getDatabase().openConnection();
   }
 
   private boolean hasEveryTableFailed() {

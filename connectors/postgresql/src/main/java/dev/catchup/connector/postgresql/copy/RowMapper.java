@@ -10,15 +10,12 @@ import dev.catchup.connector.postgresql.table.Row;
 import dev.catchup.connector.postgresql.table.RowLookup;
 import dev.catchup.connector.postgresql.table.StoredRow;
 import dev.catchup.connector.postgresql.table.TableSchema;
-import dev.catchup.connector.support.key.RecordLayout;
-import dev.catchup.connector.support.key.RecordLayout.Identity;
 import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.CopySink;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.RecordLayout;
+import dev.catchup.spi.RecordLayout.Identity;
 import dev.catchup.spi.RowHasher;
-import dev.catchup.spi.ShardId;
-import dev.catchup.spi.copy.CopyBatch;
-import dev.catchup.spi.copy.CopyEvent;
-import dev.catchup.spi.copy.RowAnnotation;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.IOException;
 import java.sql.Connection;
@@ -37,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the rows of a table to the shards and records that they belong to. */
 final class RowMapper {
-  /** What must stay the same while the agent holds the rows. */
+  /** What must stay the same while the sink holds the rows. */
   private record Form(List<String> keyNames, Map<Integer, ShardHasher.Form> formsByShard) {}
 
   private final Set<Integer> shards;
@@ -97,21 +94,17 @@ final class RowMapper {
     return mismatchesByRowId.values().stream().findFirst();
   }
 
-  void resetShards(CopyBatch batch) {
+  void resetShards(CopySink sink) {
     shardsByRowId.clear();
     mismatchesByRowId.clear();
-    shards.forEach(shard -> batch.getShard(shard).reset());
+    shards.forEach(sink::resetShard);
     if (!formHashers.isEmpty()) {
-      Map<Integer, Integer> formsByShard =
-          Maps.transformValues(hashersByShard, formHashers::indexOf);
-      batch
-          .getShard(defaultShard)
-          .addEvent(new CopyEvent.HashForms(ShardId.indexById(formsByShard)));
+      sink.setShardForms(Maps.transformValues(hashersByShard, formHashers::indexOf));
     }
   }
 
   /** Replaces the row whose key in the table is {@code storedKey}, or deletes it. */
-  void putRow(byte[] storedKey, byte @Nullable [] document, CopyBatch batch) {
+  void putRow(byte[] storedKey, byte @Nullable [] document, CopySink sink) {
     KeyId rowId = hasher.hashKey(storedKey, 0, storedKey.length);
     mismatchesByRowId.remove(rowId);
     Identity identity = null;
@@ -123,9 +116,9 @@ final class RowMapper {
     int previousShard = shardsByRowId.removeInt(rowId);
     if (shards.contains(previousShard) && (identity == null || identity.shard() != previousShard)) {
       if (layout.isKeyStoredId()) {
-        batch.getShard(previousShard).deleteRecord(rowId);
+        sink.deleteRecord(previousShard, rowId);
       } else {
-        batch.getShard(previousShard).deleteRow(rowId);
+        sink.deleteRow(previousShard, rowId);
       }
     }
     if (document == null || identity == null) {
@@ -135,19 +128,18 @@ final class RowMapper {
       shardsByRowId.put(rowId, identity.shard());
     }
     RowHasher.JsonRow row = getRowHasher(identity.shard()).hashRow(document, 0, document.length);
-    CopyBatch.Shard shard = batch.getShard(identity.shard());
+    if (!formHashers.isEmpty()) {
+      sink.setNextRowHashes(
+          formHashers.stream()
+              .mapToLong(formHasher -> formHasher.hashRow(document, 0, document.length).hash())
+              .toArray());
+    }
     if (layout.isKeyStoredId()) {
-      shard.putRecord(rowId, row.position(), row.hash());
+      sink.putRecord(identity.shard(), rowId, row.position(), row.hash());
     } else {
       byte[] key = identity.key().getBytes(UTF_8);
-      shard.putRow(rowId, hasher.hashKey(key, 0, key.length), row.position(), row.hash());
-    }
-    if (!formHashers.isEmpty()) {
-      shard.annotateLastRow(
-          new RowAnnotation.FormHashes(
-              formHashers.stream()
-                  .mapToLong(formHasher -> formHasher.hashRow(document, 0, document.length).hash())
-                  .toArray()));
+      sink.putRow(
+          identity.shard(), rowId, hasher.hashKey(key, 0, key.length), row.position(), row.hash());
     }
   }
 

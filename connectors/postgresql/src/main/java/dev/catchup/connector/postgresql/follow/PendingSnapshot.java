@@ -40,6 +40,11 @@ public final class PendingSnapshot implements AutoCloseable {
     channel = session.openChannel(schema);
   }
 
+  /** Returns the position since which the changes are kept for the merge. */
+  public long getStartPosition() {
+    return channel.getStartPosition();
+  }
+
   /** Returns false if the scan must still wait for open write transactions. */
   public boolean awaitTransactions(Duration timeout) throws SQLException, IOException {
     return barrier.awaitTransactions(System.nanoTime() + timeout.toNanos());
@@ -76,7 +81,7 @@ public final class PendingSnapshot implements AutoCloseable {
     if (!isFinished) {
       return null;
     }
-    follower.beginMerge(channel, scan.scanner());
+    follower.beginMerge(channel, scan.scanner().getPosition());
     return follower;
   }
 

@@ -1,9 +1,8 @@
 package dev.catchup.connector.postgresql.source;
 
 import dev.catchup.connector.postgresql.server.Database;
-import dev.catchup.connector.support.pacing.ReadBudget;
-import dev.catchup.spi.ShardProblem;
-import dev.catchup.spi.source.SourceBatch;
+import dev.catchup.spi.ReadBudget;
+import dev.catchup.spi.SourceSink;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -35,7 +34,7 @@ final class BulkReader {
   }
 
   /** Needs the snapshot lock. */
-  void continueSnapshots(Duration timeout, SourceBatch batch) throws InterruptedIOException {
+  void continueSnapshots(Duration timeout, SourceSink sink) throws InterruptedIOException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Deque<SourceTable> waiting =
         tables.stream()
@@ -49,12 +48,10 @@ final class BulkReader {
       }
     }
     for (SourceTable table : waiting.stream().skip(1).toList()) {
-      batch
-          .getShard(table.getShard())
-          .setProblem(
-              ShardProblem.rebuilding(
-                  "it reads the tables of a server in turn, now %s; the source's option %s limits the speed"
-                      .formatted(waiting.getFirst().getLocation().name(), ReadBudget.OPTION_NAME)));
+      sink.markRebuilding(
+          table.getShard(),
+          "it reads the tables of a server in turn, now %s; the source's option %s limits the speed"
+              .formatted(waiting.getFirst().getLocation().name(), ReadBudget.OPTION_NAME));
     }
   }
 
@@ -64,25 +61,25 @@ final class BulkReader {
     for (SourceTable table : tables) {
       table
           .findScrubSchedule()
-          .map(schedule -> new Scrub(table, schedule, schedule.getOverdueNanos()))
+          .map(schedule -> new Scrub(table, schedule, schedule.getOverdueNanos(startNanos)))
           .filter(scrub -> scrub.overdueNanos() >= 0)
           .ifPresent(scrubs::add);
     }
     scrubs.sort(Comparator.comparingLong(Scrub::overdueNanos).reversed());
     // Agents take turns on one table, but scrub different tables at the same time.
-    int agentCount = Math.min(policy.getAgentCount(), tables.size());
+    int agentCount = Math.min(policy.agentCount(), tables.size());
     long totalByteCount = 0;
     for (Scrub scrub : scrubs) {
       long[] byteCount = {0};
       do {
         Database.checkInterrupt();
-        if (policy.getBudget().isExhausted()
+        if (policy.budget().isExhausted()
             || totalByteCount >= MAX_SCRUB_BYTE_COUNT
             || System.nanoTime() - startNanos >= MAX_SCRUB_NANOS) {
           return;
         }
         scrub.table().runStep(listener -> byteCount[0] = scrub.schedule().runStep(listener));
-        policy.getBudget().chargeBytes(byteCount[0] * agentCount);
+        policy.budget().chargeBytes(byteCount[0] * agentCount);
         totalByteCount += byteCount[0];
       } while (scrub.schedule().isInPass() && byteCount[0] > 0);
     }

@@ -4,17 +4,18 @@ import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.follow.FollowerState;
 import dev.catchup.connector.postgresql.follow.PendingSnapshot;
 import dev.catchup.connector.postgresql.follow.TableFollower;
+import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.stream.FeedRouter;
 import dev.catchup.connector.postgresql.stream.TableChannel;
 import dev.catchup.connector.postgresql.table.InitialValues;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.Positions;
-import dev.catchup.spi.source.ResumePoint;
-import dev.catchup.spi.source.TransferResult;
+import dev.catchup.spi.ReadBudget;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.TransferResult;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ final class FeedStarter {
     SNAPSHOT
   }
 
-  private final ScrubPolicy policy;
+  private final ReadBudget budget;
   private final AtomicReference<InitialValues> initialValues;
   private TransactionHorizon horizon;
   private @Nullable ResumePoint resumePoint;
@@ -49,17 +50,17 @@ final class FeedStarter {
   private @Nullable TableChannel transferChannel;
 
   private @Nullable PendingSnapshot snapshot;
-  private @Nullable SnapshotPacer pacer;
+  private ScanPacer pacer = ScanPacer.UNLIMITED;
 
   /** The slot must keep the commits above it until the shard has a checkpoint. */
   private long startPosition = Positions.MAX;
 
   FeedStarter(
-      ScrubPolicy policy,
+      ReadBudget budget,
       @Nullable ResumePoint resumePoint,
       AtomicReference<InitialValues> initialValues) {
     this.initialValues = initialValues;
-    this.policy = policy;
+    this.budget = budget;
     this.resumePoint = resumePoint;
     horizon = new TransactionHorizon(resumePoint);
   }
@@ -70,16 +71,6 @@ final class FeedStarter {
 
   OptionalLong findResumePosition() {
     return resumePoint == null ? OptionalLong.empty() : OptionalLong.of(resumePoint.position());
-  }
-
-  Optional<String> findResumePublication() {
-    return Optional.ofNullable(resumePoint)
-        .map(point -> ResumeToken.parseToken(point.token()).publication());
-  }
-
-  /** Keeps the slot's commits for a resumption in a later session. */
-  void deferResumption() {
-    startPosition = 0;
   }
 
   /** Returns {@link Positions#MAX} while the shard needs nothing of the slot. */
@@ -128,7 +119,8 @@ final class FeedStarter {
     transferChannel = channel;
     startPosition = channel.getStartPosition();
     String historyId = session.formatHistoryId(channel.getRootOid());
-    TransferResult result = listener.shard().requestTransfer(historyId, startPosition);
+    TransferResult result =
+        listener.sink().requestTransfer(listener.shard(), historyId, startPosition);
     if (result instanceof TransferResult.Pending) {
       return null;
     }
@@ -150,17 +142,15 @@ final class FeedStarter {
   /** Returns null if the scan needs another call. Needs the snapshot lock. */
   @Nullable TableFollower continueSnapshot(Duration timeout, SourceListener listener)
       throws SQLException, IOException {
-    if (snapshot == null || pacer == null) {
+    if (snapshot == null) {
       snapshot = new PendingSnapshot(listener.session());
-      pacer = new SnapshotPacer(listener, policy);
+      startPosition = snapshot.getStartPosition();
+      pacer = new SnapshotPacer(listener, budget, startPosition);
       resumePoint = null;
       needsSnapshot = false;
     }
-    pacer.setListener(listener);
     TableFollower follower = snapshot.continueSnapshot(timeout, pacer, listener);
     if (follower != null) {
-      // The first checkpoint follows all that the channel has.
-      startPosition = listener.session().getServer().getRouter().getPosition();
       snapshot.close();
       snapshot = null;
     }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import dev.catchup.connector.postgresql.feed.ServerSession;
-import dev.catchup.connector.postgresql.scan.CacheFootprint;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.SlotCatalog;
 import dev.catchup.connector.postgresql.table.JsonEncoder;
@@ -14,23 +13,16 @@ import dev.catchup.connector.postgresql.table.RowLookup;
 import dev.catchup.connector.postgresql.table.SchemaReader;
 import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
-import dev.catchup.connector.support.key.CompositeKeys;
-import dev.catchup.connector.support.pacing.PacingClock;
-import dev.catchup.connector.support.pacing.ReadBudget;
+import dev.catchup.spi.CompositeKeys;
 import dev.catchup.spi.Options;
-import dev.catchup.spi.ShardId;
-import dev.catchup.spi.StoreCheck;
-import dev.catchup.spi.source.BudgetedSource;
-import dev.catchup.spi.source.CredentialReload;
-import dev.catchup.spi.source.DocumentLookup;
-import dev.catchup.spi.source.KeyFormat;
-import dev.catchup.spi.source.LogRetention;
-import dev.catchup.spi.source.ResumePoint;
-import dev.catchup.spi.source.Source;
-import dev.catchup.spi.source.SourceReader;
+import dev.catchup.spi.ReadBudget;
+import dev.catchup.spi.Source;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceReader;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,15 +34,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Tables of one database, each of which is a shard. */
-public final class PostgresSource
-    implements Source,
-        LogRetention,
-        DocumentLookup,
-        KeyFormat,
-        BudgetedSource,
-        CredentialReload,
-        StoreCheck {
+public final class PostgresSource implements Source {
   public static final String STANDBY_URL = "standby_url";
+
+  private static final Duration DEFAULT_SCRUB_PERIOD = Duration.ofSeconds(40);
 
   /** The system ID, the timeline and the table's OID. */
   private static final Pattern HISTORY_ID = Pattern.compile("(\\d+)-(\\d+)-\\d+");
@@ -94,7 +81,7 @@ public final class PostgresSource
 
   /** The slot of a source that {@code isSharded} keeps its name when tables come and go. */
   public static PostgresSource parseOptions(
-      Options options, Set<Integer> shards, boolean isSharded, PacingClock clock) {
+      Options options, Set<Integer> shards, boolean isSharded) {
     // Only a primary knows the head. With several hosts in the URL, this also follows a failover.
     Database primary = new Database(options, Database.PRIMARY);
     Optional<Database> standby =
@@ -104,18 +91,22 @@ public final class PostgresSource
     SortedMap<Integer, TableLocation> tables =
         TableLocation.parseOptions(options, standby.orElse(primary), shards);
     TableLocation.requireDistinctTables(tables);
-    ReadBudget budget = new ReadBudget(ReadBudget.parseRate(options), clock::readNanos);
+    Duration period = options.findDuration("scrub_period").orElse(DEFAULT_SCRUB_PERIOD);
+    ReadBudget budget = new ReadBudget(ReadBudget.parseRate(options));
     return new PostgresSource(
         tables,
         standby.isPresent() ? primary : null,
         isSharded ? "" : tables.firstEntry().getValue().name(),
-        new ScrubPolicy(options.findDuration("scrub_period"), budget, 1, clock));
+        new ScrubPolicy(period, budget, 1));
   }
 
   @Override
   public Source divideReadBudget(int agentCount) {
     return new PostgresSource(
-        tables, remotePrimary, qualifier, scrubPolicy.withAgentCount(agentCount));
+        tables,
+        remotePrimary,
+        qualifier,
+        new ScrubPolicy(scrubPolicy.period(), scrubPolicy.budget(), agentCount));
   }
 
   @Override
@@ -134,26 +125,21 @@ public final class PostgresSource
   }
 
   @Override
-  public PostgresSourceReader openReader(
-      String readerName, Set<ShardId> shards, Map<ShardId, ResumePoint> resumePoints) {
+  public SourceReader openReader(
+      String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
     return createReader("", shards, resumePoints);
   }
 
   @Override
-  public PostgresSourceReader openDurableReader(
-      String readerName, Set<ShardId> shards, Map<ShardId, ResumePoint> resumePoints) {
+  public SourceReader openDurableReader(
+      String readerName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
     return createReader(readerName, shards, resumePoints);
   }
 
   @Override
-  public SourceReader openBackfillReader(String readerName, Set<ShardId> shards) {
+  public SourceReader openBackfillReader(String readerName, Set<Integer> shards) {
     return new BackfillReader(
         sharedFeed, createTables(shards, Map.of(), sharedFeed), scrubPolicy, qualifier);
-  }
-
-  @Override
-  public boolean overwritesKeysAcrossShards() {
-    return false;
   }
 
   @Override
@@ -189,8 +175,7 @@ public final class PostgresSource
   }
 
   @Override
-  public Optional<byte[]> readDocument(ShardId shard, byte[] key, long position)
-      throws IOException {
+  public Optional<byte[]> readDocument(int shard, byte[] key, long position) throws IOException {
     return database.runQueries(
         connection ->
             RowLookup.readRecord(connection, readSchema(connection, shard), key).stream()
@@ -199,9 +184,9 @@ public final class PostgresSource
   }
 
   @Override
-  public Map<ShardId, byte[]> normalizeKey(Set<ShardId> shards, String typedKey)
+  public Map<Integer, byte[]> normalizeKey(Set<Integer> shards, String typedKey)
       throws IOException {
-    Map<ShardId, String> namesByShard = Maps.toMap(shards, shard -> getTable(shard).name());
+    Map<Integer, String> namesByShard = Maps.toMap(shards, shard -> getTable(shard).name());
     return database.runQueries(
         connection -> KeyNormalizer.normalizeKey(connection, namesByShard, typedKey));
   }
@@ -212,7 +197,12 @@ public final class PostgresSource
   }
 
   @Override
-  public List<Map<String, String>> splitKeys(ShardId shard, List<String> keys) throws IOException {
+  public List<Map<String, String>> splitKeys(List<String> keys) throws IOException {
+    return splitKeys(tables.firstKey(), keys);
+  }
+
+  @Override
+  public List<Map<String, String>> splitKeys(int shard, List<String> keys) throws IOException {
     List<String> names =
         database.runQueries(connection -> readSchema(connection, shard)).listKeyNames();
     return keys.stream().map(key -> CompositeKeys.nameValues(key, names)).toList();
@@ -227,10 +217,7 @@ public final class PostgresSource
           head.checkHistory(session);
         }
       }
-      List<TableSchema> schemas = session.checkTables(TableSchema::selectPublishedColumns);
-      if (remotePrimary == null) {
-        CacheFootprint.findNote(session.getConnection(), schemas).ifPresent(notes::add);
-      }
+      session.checkTables(TableSchema::selectPublishedColumns);
       if (!session.getSettings().boundsSlots()) {
         notes.add(
             "max_slot_wal_keep_size is unlimited, so the source agents use temporary replication"
@@ -249,8 +236,8 @@ public final class PostgresSource
     return notes;
   }
 
-  private PostgresSourceReader createReader(
-      String durableName, Set<ShardId> shards, Map<ShardId, ResumePoint> resumePoints) {
+  private SourceReader createReader(
+      String durableName, Set<Integer> shards, Map<Integer, ResumePoint> resumePoints) {
     for (ResumePoint point : resumePoints.values()) {
       Matcher historyId = HISTORY_ID.matcher(point.historyId());
       if (historyId.matches()) {
@@ -267,7 +254,7 @@ public final class PostgresSource
   }
 
   private List<SourceTable> createTables(
-      Set<ShardId> shards, Map<ShardId, ResumePoint> resumePoints, SharedFeed feed) {
+      Set<Integer> shards, Map<Integer, ResumePoint> resumePoints, SharedFeed feed) {
     return shards.stream()
         .sorted()
         .map(
@@ -299,13 +286,13 @@ public final class PostgresSource
         qualifier);
   }
 
-  private TableSchema readSchema(Connection connection, ShardId shard)
+  private TableSchema readSchema(Connection connection, int shard)
       throws SQLException, IOException {
     TableSchema schema = SchemaReader.readSchema(connection, getTable(shard).name(), "");
     return sharedFeed.getInitialValues(shard).get().selectColumns(schema);
   }
 
-  private TableLocation getTable(ShardId shard) {
-    return requireNonNull(tables.get(shard.number()), "the shard is not on this server");
+  private TableLocation getTable(int shard) {
+    return requireNonNull(tables.get(shard), "the shard is not on this server");
   }
 }

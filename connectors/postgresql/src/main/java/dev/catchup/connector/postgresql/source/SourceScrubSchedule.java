@@ -2,11 +2,10 @@ package dev.catchup.connector.postgresql.source;
 
 import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.follow.TableFollower;
-import dev.catchup.connector.support.pacing.Backoff;
-import dev.catchup.connector.support.pacing.ReadBudget;
+import dev.catchup.connector.postgresql.table.SnapshotBackoff;
 import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.ShardProblem;
-import dev.catchup.spi.copy.Scrub;
+import dev.catchup.spi.CopyReader.ScrubStep;
+import dev.catchup.spi.ReadBudget;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +31,14 @@ final class SourceScrubSchedule {
 
   private final TableFollower follower;
   private final ScrubPolicy policy;
-  private final Backoff backoff = new Backoff();
+  private final SnapshotBackoff backoff = new SnapshotBackoff();
   private long dueNanos;
-  private Duration period;
+  private Duration lastPeriod;
   private boolean isInPass;
   private long passStartNanos;
 
   /** The start of the last complete pass, or of this schedule. */
-  private long checkedNanos;
+  private long checkedNanos = System.nanoTime();
 
   private boolean wasPassLate;
   private @Nullable String failure;
@@ -48,31 +47,29 @@ final class SourceScrubSchedule {
   SourceScrubSchedule(TableFollower follower, ScrubPolicy policy) {
     this.follower = follower;
     this.policy = policy;
-    recordTableSize();
-    period = policy.computePeriod();
-    checkedNanos = policy.readNanos();
-    dueNanos = checkedNanos + (follower.hasFinishedSnapshot() ? 0 : period.toNanos());
+    lastPeriod = policy.period();
+    dueNanos = System.nanoTime() + (follower.hasFinishedSnapshot() ? 0 : policy.period().toNanos());
   }
 
   /** Continues a pending verification; returns false if it needs more time, budget or feed. */
   boolean finishVerification(long deadlineNanos, SourceListener listener) throws IOException {
     boolean hasRead = true;
     while (follower.needsVerification() && hasRead && System.nanoTime() - deadlineNanos < 0) {
-      if (policy.getBudget().isExhausted()) {
+      if (policy.budget().isExhausted()) {
         String subject = "table %s to verify it".formatted(follower.getSchema().name());
         listener
-            .shard()
-            .setProblem(
-                ShardProblem.rebuilding(
-                    policy.getBudget().describeProgress(subject, follower.getScrubFraction())));
+            .sink()
+            .markRebuilding(
+                listener.shard(),
+                policy.budget().describeProgress(subject, follower.getScrubFraction()));
         return false;
       }
       long byteCount =
           follower.runVerificationStep(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener).readByteCount();
-      policy.getBudget().chargeBytes(byteCount * policy.getAgentCount());
+      policy.budget().chargeBytes(byteCount * policy.agentCount());
       hasRead = byteCount > 0;
       if (!follower.needsVerification()) {
-        checkedNanos = policy.readNanos();
+        checkedNanos = System.nanoTime();
         passStartNanos = checkedNanos;
       }
     }
@@ -81,24 +78,14 @@ final class SourceScrubSchedule {
 
   /** Returns why a change that bypassed the feed may be unseen for too long, or null. */
   @Nullable String findProblem() {
-    updatePeriod();
-    if (!wasPassLate && !isLate(policy.readNanos())) {
+    if (!wasPassLate && !isLate(System.nanoTime())) {
       return null;
     }
     String subject = "the scrub of the source's table " + follower.getSchema().name();
     return failure != null
         ? subject + " fails: " + failure
-        : "%s has not ended in time for the source's option scrub_period=%ds%s; if this lasts, raise that or %s"
-            .formatted(
-                subject,
-                period.toSeconds(),
-                policy.findDeclaredPeriod().isPresent() ? "" : ", which is derived from its size",
-                ReadBudget.OPTION_NAME);
-  }
-
-  /** Returns the period against which {@link #findProblem} has judged. */
-  Duration getPeriod() {
-    return period;
+        : "%s has not ended in time for the source's option scrub_period=%ds; if this lasts, raise that or %s"
+            .formatted(subject, policy.period().toSeconds(), ReadBudget.OPTION_NAME);
   }
 
   boolean isInPass() {
@@ -106,39 +93,37 @@ final class SourceScrubSchedule {
   }
 
   /** Returns how long ago the present or the next pass was due; negative if it is not due yet. */
-  long getOverdueNanos() {
-    updatePeriod();
-    if (backoff.findFailure().isPresent()) {
-      return -1;
+  long getOverdueNanos(long nowNanos) {
+    Duration period = policy.period();
+    if (period.compareTo(lastPeriod) < 0) {
+      // A reload has shortened the period from which dueNanos was computed.
+      dueNanos = checkedNanos + Math.min(dueNanos - checkedNanos, period.toNanos());
     }
-    return isInPass ? Long.MAX_VALUE : policy.readNanos() - dueNanos;
+    lastPeriod = period;
+    return backoff.findFailure().isPresent() ? -1 : isInPass ? Long.MAX_VALUE : nowNanos - dueNanos;
   }
 
   /** Returns the bytes read. A step that reads none waits for the feed or for another agent. */
   long runStep(RowListener listener) throws ConfigurationMismatchException {
-    long startNanos = policy.readNanos();
+    long startNanos = System.nanoTime();
     try {
       if (!isInPass) {
-        boolean isReserved = follower.tryReserveScrub();
-        recordTableSize();
-        updatePeriod();
-        if (!isReserved) {
+        if (!follower.tryReserveScrub()) {
           dueNanos = startNanos + RESERVATION_RETRY_NANOS;
           return 0;
         }
-        dueNanos = startNanos + period.toNanos();
+        dueNanos = startNanos + policy.period().toNanos();
         isInPass = true;
         passStartNanos = startNanos;
       }
-      Scrub.Step step = follower.scrubTable(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener);
+      ScrubStep step = follower.scrubTable(STEP_BYTE_COUNT, FETCH_BYTE_COUNT, listener);
       failure = null;
       if (step.isPassComplete()) {
         isInPass = false;
-        long nowNanos = policy.readNanos();
+        long nowNanos = System.nanoTime();
         wasPassLate = nowNanos - passStartNanos > computePassTimeoutNanos() && isLate(nowNanos);
         checkedNanos = passStartNanos;
-        setPeriod(policy.computePeriod());
-        long handoverNanos = Math.min(HANDOVER_NANOS, period.toNanos());
+        long handoverNanos = Math.min(HANDOVER_NANOS, policy.period().toNanos());
         dueNanos = nowNanos + Math.max(dueNanos - nowNanos, handoverNanos);
       }
       return step.readByteCount();
@@ -153,30 +138,11 @@ final class SourceScrubSchedule {
     }
   }
 
-  private void recordTableSize() {
-    policy.recordTableSize(follower.getLocation().name(), follower.getTableByteCount());
-  }
-
-  /** A derived period falls only at the end of a pass, or a table that shrinks would be late. */
-  private void updatePeriod() {
-    Duration newPeriod = policy.computePeriod();
-    if (policy.findDeclaredPeriod().isPresent() || newPeriod.compareTo(period) > 0) {
-      setPeriod(newPeriod);
-    }
-  }
-
-  private void setPeriod(Duration newPeriod) {
-    if (newPeriod.compareTo(period) < 0) {
-      dueNanos = checkedNanos + Math.min(dueNanos - checkedNanos, newPeriod.toNanos());
-    }
-    period = newPeriod;
-  }
-
   private long computePassTimeoutNanos() {
-    return Math.max(MIN_PASS_TIMEOUT_NANOS, period.toNanos() / 8 * 3);
+    return Math.max(MIN_PASS_TIMEOUT_NANOS, policy.period().toNanos() / 8 * 3);
   }
 
   private boolean isLate(long nowNanos) {
-    return nowNanos - checkedNanos > period.toNanos() + computePassTimeoutNanos();
+    return nowNanos - checkedNanos > policy.period().toNanos() + computePassTimeoutNanos();
   }
 }

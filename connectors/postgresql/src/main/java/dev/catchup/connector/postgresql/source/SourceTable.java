@@ -9,22 +9,17 @@ import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.table.InitialValues;
 import dev.catchup.connector.postgresql.table.SchemaSignature;
+import dev.catchup.connector.postgresql.table.SnapshotBackoff;
 import dev.catchup.connector.postgresql.table.SnapshotRequiredException;
 import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
-import dev.catchup.connector.support.pacing.Backoff;
 import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.ShardId;
-import dev.catchup.spi.source.Head;
-import dev.catchup.spi.source.HeadCondition;
-import dev.catchup.spi.source.ResumePoint;
-import dev.catchup.spi.source.SourceBatch;
-import dev.catchup.spi.source.SourceEvent;
+import dev.catchup.spi.Source.ResumePoint;
+import dev.catchup.spi.SourceSink;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -43,14 +38,14 @@ final class SourceTable {
   /** A follower that has started, with what belongs to it. */
   private record Feed(TableFollower follower, SourceScrubSchedule scrubSchedule) {}
 
-  private final ShardId shard;
+  private final int shard;
   private final TableLocation location;
   private final ScrubPolicy scrubPolicy;
   private final FeedStarter starter;
   private final AtomicReference<InitialValues> initialValues;
-  private Backoff retryBackoff = new Backoff();
+  private SnapshotBackoff retryBackoff = new SnapshotBackoff();
   private @Nullable TableSession session;
-  private @Nullable SourceBatch batch;
+  private @Nullable SourceSink sink;
   private @Nullable Feed feed;
   private @Nullable IOException failure;
   private boolean hasSynchronized;
@@ -70,7 +65,7 @@ final class SourceTable {
   private boolean hasSwitchedPublication;
 
   SourceTable(
-      ShardId shard,
+      int shard,
       TableLocation location,
       ScrubPolicy scrubPolicy,
       @Nullable ResumePoint resumePoint,
@@ -79,11 +74,11 @@ final class SourceTable {
     this.shard = shard;
     this.location = location;
     this.scrubPolicy = scrubPolicy;
-    starter = new FeedStarter(scrubPolicy, resumePoint, initialValues);
+    starter = new FeedStarter(scrubPolicy.budget(), resumePoint, initialValues);
     checkpointToken = resumePoint == null ? null : ResumeToken.parseToken(resumePoint.token());
   }
 
-  ShardId getShard() {
+  int getShard() {
     return shard;
   }
 
@@ -129,8 +124,8 @@ final class SourceTable {
         .map(Feed::scrubSchedule);
   }
 
-  void beginRead(SourceBatch newBatch) {
-    batch = newBatch;
+  void beginRead(SourceSink newSink) {
+    sink = newSink;
     isAtHead = false;
     failure = retryBackoff.findFailure().orElse(null);
     if (failure == null && feed == null && starter.findResumePosition().isEmpty()) {
@@ -161,9 +156,7 @@ final class SourceTable {
     try {
       step.run(
           new SourceListener(
-              requireNonNull(batch).getShard(shard),
-              requireNonNull(session),
-              starter.getHorizon()));
+              requireNonNull(sink), shard, requireNonNull(session), starter.getHorizon()));
     } catch (SQLException | IOException e) {
       Database.checkInterrupt();
       failure = retryBackoff.recordFailure(startNanos, describeFailure(e));
@@ -240,15 +233,12 @@ final class SourceTable {
             long head = current.follower().getFeed().getPosition();
             String horizon = listener.horizon().advanceHorizon(head, status);
             String token = ResumeToken.formatToken(horizon, current.follower());
-            String scrubProblem = current.scrubSchedule().findProblem();
-            List<HeadCondition> conditions =
-                List.of(
-                    new HeadCondition.UnloggedChanges(current.follower().getChangePositions()),
-                    new HeadCondition.Scrubbed(current.scrubSchedule().getPeriod(), scrubProblem));
-            listener.shard().addEvent(new Head(head, requestedNanos, token, conditions));
+            listener.sink().setUnloggedChanges(shard, current.follower().getChangePositions());
+            listener.sink().setScrubProblem(shard, current.scrubSchedule().findProblem());
+            listener.sink().markSynchronized(shard, head, requestedNanos, token);
             hasSynchronized = true;
             if (hasUnsavedPublication() || hasUnsavedInitialValues()) {
-              listener.shard().addEvent(new SourceEvent.CheckpointRequest());
+              listener.sink().requestCheckpoint(shard);
             }
           }
         });
@@ -286,7 +276,7 @@ final class SourceTable {
   /** Remembers where the next session continues. That one tries the table at once. */
   void leaveSession(boolean isSnapshotRequired) {
     stopFollowing(isSnapshotRequired);
-    retryBackoff = new Backoff();
+    retryBackoff = new SnapshotBackoff();
     session = null;
   }
 

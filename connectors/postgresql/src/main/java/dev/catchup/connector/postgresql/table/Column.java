@@ -1,7 +1,6 @@
 package dev.catchup.connector.postgresql.table;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.catchup.connector.support.value.ValueConversion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +83,7 @@ public record Column(
   }
 
   /** The driver would decode a {@code bytea}; it leaves every other type in its text form. */
-  public String formatSelectExpression() {
+  String formatSelectExpression() {
     return outputFunction.equals("byteaout") ? quotedName + "::text" : quotedName;
   }
 

@@ -2,12 +2,11 @@ package dev.catchup.connector.postgresql.watermark;
 
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.spi.ConfigurationMismatchException;
-import dev.catchup.spi.ShardId;
-import dev.catchup.spi.copy.WatermarkSource;
-import dev.catchup.spi.copy.Watermarks;
+import dev.catchup.spi.WatermarkSource;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,17 +22,17 @@ final class PostgresWatermarkReader implements WatermarkSource.Reader {
 
   private final Database database;
   private final WatermarkQuery query;
-  private final Set<ShardId> shards;
+  private final Set<Integer> shards;
   private @Nullable Connection connection;
 
-  PostgresWatermarkReader(Database database, WatermarkQuery query, Set<ShardId> shards) {
+  PostgresWatermarkReader(Database database, WatermarkQuery query, Set<Integer> shards) {
     this.database = database;
     this.query = query;
     this.shards = shards;
   }
 
   @Override
-  public Watermarks readWatermarks() throws IOException {
+  public Map<Integer, Long> readWatermarks() throws IOException {
     try {
       if (connection == null) {
         connection = database.openConnection();

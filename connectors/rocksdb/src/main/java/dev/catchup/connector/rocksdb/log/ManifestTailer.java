@@ -104,8 +104,7 @@ public final class ManifestTailer implements Closeable {
   }
 
   public boolean isLive(TableFile tableFile) {
-    TableFile live = liveFiles.get(tableFile.number());
-    return live != null && live.uniqueId().equals(tableFile.uniqueId());
+    return liveFiles.containsKey(tableFile.number());
   }
 
   /** Returns the number of the first WAL file that may hold unflushed writes. */

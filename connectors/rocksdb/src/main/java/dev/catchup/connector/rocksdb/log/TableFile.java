@@ -7,7 +7,6 @@ import java.util.Locale;
  * An SST file of the default column family, as the MANIFEST describes it.
  *
  * @param epochNumber rises with each flush and ingestion; 0 before RocksDB 7.10
- * @param uniqueId differs between the sessions of writers; empty before RocksDB 7.3
  */
 public record TableFile(
     long number,
@@ -15,8 +14,7 @@ public record TableFile(
     KeyRange keyRange,
     long smallestSequence,
     long largestSequence,
-    long epochNumber,
-    String uniqueId) {
+    long epochNumber) {
   public String getName() {
     return formatName(number);
   }
