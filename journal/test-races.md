@@ -61,3 +61,6 @@ Reading found these:
 | `keepsHistoryWhenStoppedLeaderFailsOver` waited for an unavailable shard | Probably the election came before the reader's timeout; no log shows it | That assertion has its own test, in which no replica can succeed the leader |
 | `cache-classes` exited with 3 after four seconds | Probably another process took a port that the training run had chosen; warnings hid the message | The command tries three times, and prints the message. Six further runs had passed without that |
 | A testbed never ended | `onExit` of an ended process awaited another that had its ID | Only live processes are awaited, and the examples kill only running jobs |
+| `ExplainTest.waitsUntilPositionIsVerified` got exit code 3 for 1, once | Not shown, since the output was not kept. By reading, its precondition also matched an `UNKNOWN` verdict; the client's own timeout is the other suspect | It also waits for a known status. No assertion changed |
+
+One later pass with suspended threads, over the 63 test classes outside `core` and the simulation that had changed between `04327ffc` and `66be9ac3`, found no race.

@@ -100,7 +100,7 @@ def create_system_jobs() -> list[Job]:
     examples = sorted(Path("examples").glob("*/run.sh"), key=lambda script: ("opensearch" not in script.parent.name, script))
     return [
         *(Job(str(script.parent), [str(script), "--check"], 2) for script in examples),
-        Job("fault cases", ["testing/fault-cases/run.py", "quick", f"--jobs={max(1, CORE_COUNT // 4)}"], 4),
+        Job("fault cases", ["testing/fault-cases/run.py", "quick", f"--jobs={max(1, CORE_COUNT // 5)}"], 4),
         create_integration_job("end-to-end", "testing/testbed/end-to-end", "*IT"),
         create_integration_job("latency testbed", SCENARIO_MODULE, "*IT,!ScenarioIT"),
     ]

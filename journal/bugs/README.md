@@ -176,7 +176,7 @@
 | [network-3](network-3.md) | A | fixed | UnclaimedCopyTest.confirmsTheLossOfACorrectRecordThatCameAndWentWithinARound, MovedKeyTest.reportsRecordThatCameAndWentWithinOneReadWithoutWatermark |
 | [network-4](record-11.md) | C | fixed | FindingOwnershipTest.keepsItsKeysOnAnotherStoreWhoseWatermarkIsBelowThem |
 | [network-5](network-5.md) | E | fixed | FailoverTest.leavesOnlyThePresentAgentAfterFailedLookup |
-| [operations-1](operations-1.md) | C | fixed | FindingAdoptionTest, FindingOwnershipTest.closesOnATrimmedLogAfterANewHashSeedOnlyOnceEveryKeyIsRepaired, FindingOwnershipTest.closesAnUnlistedFindingOfATrimmedLogOnlyByTheTableThatHasItsKeys |
+| [operations-1](operations-1.md) | C | open, partly fixed | FindingAdoptionTest, FindingOwnershipTest.closesOnATrimmedLogAfterANewHashSeedOnlyOnceEveryKeyIsRepaired, FindingOwnershipTest.closesAnUnlistedFindingOfATrimmedLogOnlyByTheTableThatHasItsKeys |
 | [operations-2](operations-2.md) | D | fixed | PostgresRepairTest.repairsPartitionsAndMovesNoRowOfChildTable |
 | [operations-3](operations-3.md) | D | fixed | RemovedAgentTest.retriesDropOfDurableReaderAfterRestart |
 | [operations-4](operations-4.md) | A | fixed | FindingOwnershipTest.keepsAnUnlistedFindingWhoseKeysATrimmedLogMayNotName |
@@ -283,7 +283,7 @@
 | [slots-3](slots-3.md) | B | fixed | UnloggedChangesTest.recordsPositionOfAddedColumnWithUnknownEarlierValues |
 | [slots-4](slots-4.md) | E | fixed | RewriteTest.keepsHistoryThroughNewScaleOfColumnThatNoViewReads |
 | [slots-5](slots-5.md) | C | fixed | SlotCleanupTest.continuesHistoryWhenAddedTableNeedsAnotherPublication, ContinuousHistoryTest.writesRequestedCheckpointOfNewTokenAtSamePosition |
-| [slots-6](slots-6.md) | E | fixed, unless every source agent is stopped during both statements, which is a stated limit and gives `UNKNOWN` | SlotCleanupTest.requestsCheckpointsUntilOneHasNewInitialValue, DowntimeHistoryTest.answersUnknownForColumnAddedAndRewrittenWhileAgentsAreStopped |
+| [slots-6](slots-6.md) | E | open, fixed unless every source agent is stopped during both statements, which is a stated limit and gives `UNKNOWN` | SlotCleanupTest.requestsCheckpointsUntilOneHasNewInitialValue, DowntimeHistoryTest.answersUnknownForColumnAddedAndRewrittenWhileAgentsAreStopped |
 | [stores-1](stores-1.md) | A | fixed | HostSelectionTest.leavesFormerPrimaryAndNeverReturns |
 | [stores-2](stores-1.md) | A | fixed | HostSelectionTest.leavesFormerPrimaryAndNeverReturns |
 | [stores-3](stores-3.md) | B | fixed | HostSelectionTest.discardsSubscriptionWatermarkOfLostWal |
@@ -563,10 +563,10 @@
 | [field-r7-1](field-r7-1.md) | A | fixed | `RegistryFormatTest.decodesProtobufField` |
 | [indexes-r7-7](field-r7-1.md) | A | fixed | `RegistryFormatTest.decodesProtobufField` |
 | [field-r7-10](field-r7-10.md) | C | open, partly fixed | `TopicVerdictTest.findsEncodedValueThatReplacesVerifiedOne` |
-| [field-r7-11](field-r7-11.md) | B | fixed | `AvroFormatTest.decodesEachTypeInUnions`, `RegistryFormatTest.findsTypeAndDefaultInEachStructureOfJsonSchema` |
-| [field-r7-12](field-r7-12.md) | B | fixed | `ColumnComparisonTest.givesValueTheFormOfTheSource` |
-| [field-r7-13](field-r7-13.md) | C | fixed | `VerifyCoverageTest.auditsEveryKeyIfTooManyHashesDifferForEqualValues`, `VerifyTypesTest.provesNumbersOfAnotherScaleEqualByTheirHashes` |
-| [field-r7-14](field-r7-14.md) | C | fixed | `MysqlVerifyTest.verifiesIntactTableWhoseBinlogCannotBeFollowed` |
+| [field-r7-11](field-r7-11.md) | B | open, probably fixed; the input that showed it was not run again | `AvroFormatTest.decodesEachTypeInUnions`, `RegistryFormatTest.findsTypeAndDefaultInEachStructureOfJsonSchema` |
+| [field-r7-12](field-r7-12.md) | B | open, probably fixed; the input that showed it was not run again | `ColumnComparisonTest.givesValueTheFormOfTheSource` |
+| [field-r7-13](field-r7-13.md) | C | open, probably fixed; the input that showed it was not run again | `VerifyCoverageTest.auditsEveryKeyIfTooManyHashesDifferForEqualValues`, `VerifyTypesTest.provesNumbersOfAnotherScaleEqualByTheirHashes` |
+| [field-r7-14](field-r7-14.md) | C | open, probably fixed; the input that showed it was not run again | `MysqlVerifyTest.verifiesIntactTableWhoseBinlogCannotBeFollowed` |
 | [field-r7-2](field-r7-2.md) | B | fixed | `RegistryFormatTest.suppliesNoDefaultForSinkThatStoresRecordsAsWritten` |
 | [field-r7-3](field-r7-3.md) | C | fixed | `MysqlVerifyTest.readsSourceThatIsFrozenForCutover` |
 | [field-r7-4](field-r7-4.md) | C | fixed | `MysqlVerifyTest.comparesColumnsOfOtherCaseAndTypeByValue` |
@@ -693,11 +693,23 @@
 | [record-r8-8](record-r8-8.md) | A | fixed | LaggingCopyTest.callsNoStoppedCopyCaughtUpAfterDowntimeOfAgentWithSlowClock |
 | [record-r8-9](record-r8-9.md) | A | open, narrowed | none that still fails; StalledMetadataTest covers the check |
 | [remainder-r8-1](remainder-r8-1.md) | A | open | none yet |
+| [remainder-r8-10](remainder-r8-10.md) | C | open | none yet |
+| [remainder-r8-11](remainder-r8-11.md) | C | open | none yet |
+| [remainder-r8-12](remainder-r8-12.md) | A | open | none yet |
+| [remainder-r8-13](remainder-r8-13.md) | B | open | none yet |
+| [remainder-r8-14](remainder-r8-14.md) | C | open | none yet |
+| [remainder-r8-15](remainder-r8-15.md) | B | open | none yet |
+| [remainder-r8-16](remainder-r8-16.md) | C | open | none yet |
+| [remainder-r8-17](remainder-r8-17.md) | A | open | none yet |
+| [remainder-r8-18](remainder-r8-18.md) | D | open | none yet |
 | [remainder-r8-2](remainder-r8-2.md) | A | open | none yet |
 | [remainder-r8-3](remainder-r8-3.md) | B | open | none yet |
 | [remainder-r8-4](remainder-r8-4.md) | C | open | none yet |
 | [remainder-r8-5](remainder-r8-5.md) | C | open | none yet |
 | [remainder-r8-6](remainder-r8-6.md) | C | open | none yet |
+| [remainder-r8-7](remainder-r8-7.md) | C | open | none yet |
+| [remainder-r8-8](remainder-r8-8.md) | D | open | none yet |
+| [remainder-r8-9](remainder-r8-9.md) | C | open | none yet |
 | [repair-r6-1](repair-r6-1.md) | A | fixed | MysqlRepairTest.refusesKeyWithAnotherCaselessCollation |
 | [restore-1](restore-1.md) | A | fixed | DurableSlotTest.statesNoHeadFromOldCheckpointWhoseLostCommitIsBelowANewSlot |
 | [review-r4-1](review-r4-1.md) | A | fixed | IdleViewShardTest.advancesNoSharedCopyPastItsListedPosition |
@@ -717,7 +729,7 @@
 | [scale-r7-3](scale-r7-3.md) | C | open | none yet |
 | [scale-r7-4](scale-r7-4.md) | C | open | none yet |
 | [scale-r7-5](scale-r7-5.md) | C | open | none yet |
-| [scale-r7-6](scale-r7-6.md) | A | not a bug | RangeFindingTest, FindingRulesTest.requiresASpannedEntryToStayListedOnlyIfTheRangeCountsIt |
+| [scale-r7-6](scale-r7-6.md) | A | open, probably an error of the checker | RangeFindingTest shows that no key is lost in such a workload |
 | [sourceloop-r4-1](sourceloop-r4-1.md) | B | fixed | VersionInterceptorTest.rejectsResponseOfEarlierAgent |
 | [sourceloop-r4-2](sourceloop-r4-2.md) | D | fixed | StandbyTest.datesEntriesOfDelayedPageAsItsPeerDoes |
 | [sourceloop-r4-3](sourceloop-r4-3.md) | D | fixed | AuditStreamTest.boundsCommitTimeOfEachLateEntryByItsArrival |

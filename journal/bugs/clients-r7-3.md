@@ -15,7 +15,7 @@ Found by a model-run test of 04327ffc.
 - **Cause:** Step 3 overrules step 1 with fewer columns (`SchemaReader:198`, `TableComparison:186`). `PostgresRepairTarget:88` chooses its own publication
 
 **Fix of `repair`.** It writes the source's generated value to each ordinary column of that name, whatever publication it finds; on MySQL also a virtual one.
-Tests: `PostgresRepairTest.writesGeneratedColumnThatTheAuditsPublicationOmits`, `MysqlRepairTest.writesVirtualColumnThatTheReplicaStores`. The comparison remains open.
+Tests: `PostgresRepairTest.writesGeneratedColumnThatTheAuditsPublicationOmits`, `MysqlRepairTest.writesVirtualColumnThatTheReplicaStores`.
 
 **Fix.** The source states the expression of each generated column that its documents lack. A copy that has such a column with another expression, or without one, is
 `UNKNOWN` with the remedy. The same held for MySQL's virtual columns. `verify` also hashes virtual columns, and no longer passes a row that differs in step 1 and rests, if the table

@@ -2,7 +2,7 @@
 
 - IDs: field-r7-11
 - Severity: B
-- Status: fixed
+- Status: open, probably fixed; the input that showed it was not run again
 - Test: `AvroFormatTest.decodesEachTypeInUnions`, `RegistryFormatTest.findsTypeAndDefaultInEachStructureOfJsonSchema`
 
 Found by a model-run test of 04327ffc.

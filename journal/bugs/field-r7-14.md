@@ -2,7 +2,7 @@
 
 - IDs: field-r7-14
 - Severity: C
-- Status: fixed
+- Status: open, probably fixed; the input that showed it was not run again
 - Test: `MysqlVerifyTest.verifiesIntactTableWhoseBinlogCannotBeFollowed`
 
 Found by a model-run test of 04327ffc.

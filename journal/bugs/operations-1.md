@@ -1,7 +1,7 @@
-# operations-1: On a trimmed log, a repaired finding stays `MISSING` after a new projection or seed
+# operations-1: On a trimmed log, a repaired finding never closes after a new projection or seed
 
 - IDs: operations-1
-- Status: fixed
+- Status: open, partly fixed
 - Test: FindingAdoptionTest, FindingOwnershipTest.closesOnATrimmedLogAfterANewHashSeedOnlyOnceEveryKeyIsRepaired, FindingOwnershipTest.closesAnUnlistedFindingOfATrimmedLogOnlyByTheTableThatHasItsKeys
 - Cases: none
 

@@ -1,7 +1,7 @@
-# slots-6: a crash shortly after `ADD COLUMN ... DEFAULT` and a rewrite lost the history
+# slots-6: The history is lost if every source agent is stopped during both an `ADD COLUMN ... DEFAULT` and a rewrite of the table
 
 - IDs: slots-6
-- Status: fixed, unless every source agent is stopped during both statements, which is a stated limit and gives `UNKNOWN`
+- Status: open, fixed unless every source agent is stopped during both statements, which is a stated limit and gives `UNKNOWN`
 - Test: SlotCleanupTest.requestsCheckpointsUntilOneHasNewInitialValue, DowntimeHistoryTest.answersUnknownForColumnAddedAndRewrittenWhileAgentsAreStopped
 - Cases: none
 

@@ -45,7 +45,7 @@ def run_cases(cases: list[RegisteredCase], job_count: int) -> dict[str, str]:
     for case in cases:
         names_by_feature[case.feature].append(case.name)
     groups = sorted(names_by_feature.values(), key=len, reverse=True)
-    thread_count = min(len(groups[0]), job_count, max(MAX_THREAD_COUNT, job_count // len(groups)))
+    thread_count = min(len(cases) // len(groups), job_count, max(MAX_THREAD_COUNT, job_count // len(groups)))
     with ProcessPoolExecutor(job_count // thread_count, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as executor:
         results = executor.map(run_feature, groups, [thread_count] * len(groups))
         return {name: outcome for outcomes in results for name, outcome in outcomes.items()}

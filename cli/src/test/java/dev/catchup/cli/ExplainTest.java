@@ -260,6 +260,9 @@ class ExplainTest extends ClusterTestBase {
     cluster.waitForFirstAudits();
     cluster.waitForOutput("skipped", "findings", "list");
     cluster.waitForOutput("Verified to", "status", "--view=replica", "--shard=0");
+    // An UNKNOWN verdict states its verified position too.
+    cluster.waitForCommand(
+        result -> result.exitCode() != 3, "status", "--view=replica", "--shard=0");
 
     assertThat(runWait(0, position, "200ms")).isEqualTo(1);
     assertThat(runWait(1, 0, "30s")).isZero();

@@ -27,6 +27,8 @@ class MysqlScanTest extends SourceTestBase {
         ("INSERT IGNORE INTO t WITH RECURSIVE numbers (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM"
                 + " numbers WHERE i < %d) SELECT 1, i %% 4, i FROM numbers")
             .formatted(rowCount));
+    // The plan depends on the statistics, which the server would compute at some later time.
+    server.executeSql("ANALYZE TABLE t");
     long startCount = countRowReads();
 
     assertThat(readRecords()).hasSize(rowCount);

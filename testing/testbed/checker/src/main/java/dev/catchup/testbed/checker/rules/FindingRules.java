@@ -138,13 +138,10 @@ final class FindingRules {
     Predicate<Gap> isConfirmed =
         gap -> gap.findConfirmationTime(truth.isContiguous()) <= firstReadTime;
     long confirmedCount = countKeys(matches, isConfirmed);
-    BitSet ambiguous = new BitSet();
-    if (confirmedCount > finding.recordCount()) {
-      ambiguous.or(matcher.findGapsWithSharedPosition(finding, matches));
-      matches.stream()
-          .filter(index -> mayBeUncounted(gaps.get(index), finding, firstReadTime))
-          .forEach(ambiguous::set);
-    }
+    BitSet ambiguous =
+        confirmedCount > finding.recordCount()
+            ? matcher.findGapsWithSharedPosition(finding, matches)
+            : new BitSet();
     matches.stream()
         .filter(index -> !isClosingAfterEarlierRepair(gaps.get(index), matches, lifetime))
         .forEach(index -> recordDetection(index, finding, lifetime, !ambiguous.get(index)));
@@ -199,16 +196,6 @@ final class FindingRules {
                 earlier ->
                     earlier.repair().latest() < gap.start().latest()
                         && !isOverdueToClose(earlier, lifetime.last()));
-  }
-
-  /**
-   * A skipped entry whose key has a pending write waits for the timeout even in a contiguous copy,
-   * so a range that counts fewer keys than it spans need not have it.
-   */
-  private static boolean mayBeUncounted(Gap gap, Finding finding, long readTime) {
-    return gap.findConfirmationTime(false) > readTime
-        && !gap.positions().contains(finding.fromPosition())
-        && !gap.positions().contains(finding.toPosition());
   }
 
   /** A finding that is older than the gap names it from the first reply after the gap's start. */

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,36 +71,6 @@ final class FindingRulesTest {
             new Finding("f-1", "stale", POSITION, POSITION + 1, 2, KEY), "12-19",
             new Finding("f-1", "stale", POSITION, POSITION, 1, KEY), "20-100",
             new Finding("f-2", "unexpected", POSITION, POSITION, 1, UNCOMMITTED_KEY), listedPeriod);
-
-    assertThat(listViolatedRules(gaps, second -> selectFindings(periods, second)))
-        .isEqualTo(expectedRules);
-  }
-
-  /** A range spans three skipped entries, and closes when the outer two are repaired. */
-  @ParameterizedTest
-  @CsvSource({"2, ''", "3, P4/finding_forgotten"})
-  void requiresASpannedEntryToStayListedOnlyIfTheRangeCountsIt(
-      int recordCount, String expectedRules) {
-    List<Gap> gaps =
-        IntStream.range(0, 3)
-            .mapToObj(
-                index -> {
-                  Moment end = createMoment(index == 1 ? 40 : 19);
-                  return new Gap(
-                      KEY + index,
-                      LongList.of(POSITION + index),
-                      true,
-                      Gap.Cause.UNAPPLIED_ENTRY,
-                      Set.of(GapKind.values()),
-                      10 * SECOND,
-                      createMoment(10),
-                      end,
-                      end,
-                      Set.of());
-                })
-            .toList();
-    Map<Finding, String> periods =
-        Map.of(new Finding("f-1", "absent", POSITION, POSITION + 2, recordCount, KEY + 0), "12-19");
 
     assertThat(listViolatedRules(gaps, second -> selectFindings(periods, second)))
         .isEqualTo(expectedRules);
