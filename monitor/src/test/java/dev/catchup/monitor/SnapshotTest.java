@@ -4,6 +4,7 @@ import static dev.catchup.monitor.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.catchup.core.finding.RetainedFinding;
 import dev.catchup.core.recovery.FindingLoss;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Problem;
@@ -235,6 +236,24 @@ class SnapshotTest extends ClusterFixture {
     @Override
     public void resetState() {
       entryCount.set(0);
+    }
+
+    @Override
+    public ReplicatedLog.Applier createEmptyCopy() {
+      return new EntryCounter();
+    }
+
+    @Override
+    public List<RetainedFinding> listOpenFindings() {
+      return List.of();
+    }
+
+    @Override
+    public void recordReplacedFindings(List<RetainedFinding> findings) {}
+
+    @Override
+    public boolean isRecorded(RetainedFinding finding) {
+      return false;
     }
 
     @Override

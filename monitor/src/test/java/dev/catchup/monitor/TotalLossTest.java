@@ -9,7 +9,11 @@ import dev.catchup.core.recovery.WitnessRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** A cluster whose monitors have all lost their disks. */
 class TotalLossTest extends ClusterFixture {
@@ -73,6 +77,58 @@ class TotalLossTest extends ClusterFixture {
     cluster.startMonitors(0, 1, 2);
 
     assertNotes((leader + 1) % 3, NOTE);
+  }
+
+  /** No disk tells which log is the later one, and only the outranked one has the note. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergesOutrankedLogAfterARestartOfEveryNode(boolean startsLast) throws Exception {
+    cluster = new TestCluster(directory, 3, SHARD_COUNT);
+    restartAgent(new LogPosition(2 * System.currentTimeMillis(), 0));
+    startAllMonitors(3);
+    cluster.getAgent().setGaps(2, 43);
+    waitUntilAsserted(() -> assertThat(cluster.addNote(0, "f-1", "earlier")).isEqualTo(200));
+    waitForLogIds();
+    cluster.stopMonitors(0, 1, 2);
+    for (int index = 0; index < 3; index++) {
+      saveDisk(index);
+      wipeDisk(index);
+    }
+    cluster.getAgent().setGaps(2);
+    restartAgent(LogPosition.EMPTY);
+    startAllMonitors(3);
+    openFinding(0, 1);
+    waitUntilAsserted(() -> assertThat(cluster.addNote(0, "f-1", NOTE)).isEqualTo(200));
+    waitForLogIds();
+    int leader = waitForLeader(0);
+    int other = (leader + 1) % 3;
+    cluster.stopMonitors(0, 1, 2);
+    restoreOldDisk(other);
+    restoreOldDisk((leader + 2) % 3);
+    restartAgent(LogPosition.EMPTY);
+
+    if (startsLast) {
+      FileUtils.deleteFully(directory.resolve("old-" + leader));
+      saveDisk(leader);
+      wipeDisk(leader);
+      cluster.startMonitors(0, 1, 2);
+      waitForStatus(other, 1, "MISSING");
+      cluster.stopMonitors(leader);
+      restoreOldDisk(leader);
+      cluster.startMonitors(leader);
+    } else {
+      cluster.startMonitors(0, 1, 2);
+    }
+
+    waitUntilAsserted(
+        () -> {
+          JsonNode findings = cluster.getVerdict(other, 1).get("findings");
+          assertThat(findings).hasSize(1);
+          assertThat(cluster.listNotes(other, findings.get(0).get("id").asString()))
+              .containsExactly(NOTE);
+          assertThat(listStoredFiles(leader, "replaced-findings")).isEmpty();
+        });
+    assertNotes(other, "earlier");
   }
 
   @Test

@@ -164,6 +164,14 @@ public final class RecoveryRule {
   }
 
   /**
+   * Returns whether the floor may be of another log, which then replaces that of {@code starting}.
+   */
+  public boolean isOutrankedByOtherLog(ReplicaStatus starting) {
+    return starting.lastPosition().term() > 0
+        && starting.metadata().logId() != newestReplica.metadata().logId();
+  }
+
+  /**
    * A new log starts only once every member has lost its own, so a member that is still running has
    * the present one, whatever the terms.
    */

@@ -80,14 +80,19 @@ final class FindingPlanner {
     }
   }
 
-  /** See {@link FindingRestorer#recordFindings}. */
+  /** See {@link FindingRestorer#recordGroups}. */
   boolean recordDetachedFindings(String agent, DetachedFindings detached) {
-    for (RetainedFinding retained : detached.changed()) {
+    recordReturnedFindings(detached.changed());
+    return restorer.recordGroups(agent, detached.groupIds(), getFindings());
+  }
+
+  void recordReturnedFindings(List<RetainedFinding> findings) {
+    for (RetainedFinding retained : findings) {
       if (retained.finding().id() > getLastFindingId()) {
         reserveFindingIds(retained.finding().id());
       }
+      restorer.recordFinding(retained, getFindings());
     }
-    return restorer.recordFindings(agent, detached, getFindings());
   }
 
   List<Long> listReleasedGroups(String agent, long timeMillis) {

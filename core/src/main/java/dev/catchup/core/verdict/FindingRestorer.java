@@ -1,7 +1,6 @@
 package dev.catchup.core.verdict;
 
 import dev.catchup.core.command.Command;
-import dev.catchup.core.finding.DetachedFindings;
 import dev.catchup.core.finding.Finding;
 import dev.catchup.core.finding.RetainedFinding;
 import dev.catchup.core.inventory.ViewShard;
@@ -15,8 +14,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Commits the detached findings that copy agents return and the log lacks, and tells the agents
- * which ones they may forget. A restored finding is adopted, moved, merged and closed as any other.
+ * Commits the findings that copy agents or replaced logs return and the log lacks, and tells the
+ * agents which ones they may forget. A restored finding is adopted, moved, merged and closed as any
+ * other.
  */
 final class FindingRestorer {
   /** An agent keeps an archived finding this long, in which another may inherit its notes. */
@@ -28,20 +28,21 @@ final class FindingRestorer {
   /** By group ID, the findings of which the log may lack anything. */
   private final Map<Long, RetainedFinding> unrecorded = new LinkedHashMap<>();
 
+  void recordFinding(RetainedFinding retained, FindingTable table) {
+    if (!isRecorded(retained, table)) {
+      unrecorded.merge(
+          retained.getGroupId(), retained, (known, present) -> present.addNotes(known.notes()));
+    }
+  }
+
   /** Returns false if a finding is unknown, so that the agent must send all of them again. */
-  boolean recordFindings(String agent, DetachedFindings detached, FindingTable table) {
-    if (detached.groupIds().isEmpty()) {
+  boolean recordGroups(String agent, List<Long> groupIds, FindingTable table) {
+    if (groupIds.isEmpty()) {
       groupIdsByAgent.remove(agent);
       return true;
     }
-    groupIdsByAgent.put(agent, detached.groupIds());
-    for (RetainedFinding retained : detached.changed()) {
-      if (!isRecorded(retained, table)) {
-        unrecorded.merge(
-            retained.getGroupId(), retained, (known, present) -> present.addNotes(known.notes()));
-      }
-    }
-    return detached.groupIds().stream()
+    groupIdsByAgent.put(agent, groupIds);
+    return groupIds.stream()
         .allMatch(
             id ->
                 unrecorded.containsKey(id)
@@ -116,7 +117,7 @@ final class FindingRestorer {
     return commands;
   }
 
-  private static boolean isRecorded(RetainedFinding retained, FindingTable table) {
+  static boolean isRecorded(RetainedFinding retained, FindingTable table) {
     Finding open = table.findOpenFindingOfGroup(retained.getGroupId());
     return open == null
         ? table.hasClosedFindingOfGroup(retained.getGroupId())

@@ -8,6 +8,7 @@ import dev.catchup.core.finding.ClosedFinding;
 import dev.catchup.core.finding.DetachedFindings;
 import dev.catchup.core.finding.Finding;
 import dev.catchup.core.finding.FindingOffer;
+import dev.catchup.core.finding.RetainedFinding;
 import dev.catchup.core.inventory.Assignment;
 import dev.catchup.core.inventory.Settings;
 import dev.catchup.core.inventory.Throttle;
@@ -117,6 +118,20 @@ public final class MonitorState {
   /** Precedes {@link #recordRenewals}. */
   public void recordDetachedFindings(String agent, DetachedFindings findings) {
     rows.getAgent(agent).hasMissingData |= !findingPlanner.recordDetachedFindings(agent, findings);
+  }
+
+  /** Records open findings of a log that this one has replaced, which a leader then commits. */
+  public void recordReplacedFindings(List<RetainedFinding> findings) {
+    findingPlanner.recordReturnedFindings(findings);
+  }
+
+  /** Returns whether the log has the group of {@code retained} with its notes, or has closed it. */
+  public boolean isRecorded(RetainedFinding retained) {
+    return FindingRestorer.isRecorded(retained, replicated.getFindings());
+  }
+
+  public MonitorState createEmptyCopy(long nowNanos) {
+    return new MonitorState(settings, nowNanos);
   }
 
   /** Returns the group IDs of the detached findings that {@code agent} may forget. */

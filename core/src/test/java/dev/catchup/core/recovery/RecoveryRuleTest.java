@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryRuleTest {
   private static final Membership THREE = Membership.of(Set.of("a", "b", "c"));
@@ -148,16 +147,6 @@ class RecoveryRuleTest {
             new RecoveryRule(List.of(old, createLog("c", 7, 1, true)), List.of(), 0)
                 .isObsoleteLog(old))
         .isFalse();
-  }
-
-  @Test
-  @ExpectedToFail(value = "K54", withExceptions = AssertionError.class)
-  void keepsTheLaterLogWithTheLowerTermAfterARestartOfEveryNode() {
-    ReplicaStatus later = createLog("c", 8, 1, false);
-
-    assertThat(
-            decideFloor(List.of(createLog("a", 7, 9, false), createLog("b", 7, 9, false), later)))
-        .isEqualTo(new RecoveryFloor(9, later.lastPosition()));
   }
 
   @Test

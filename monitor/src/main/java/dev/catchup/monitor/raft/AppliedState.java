@@ -3,6 +3,8 @@ package dev.catchup.monitor.raft;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.protocol.RecoveryCodec;
 import dev.catchup.protocol.v1.StateDigest;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -13,6 +15,9 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The applier's state and its position in the log. A committed entry arrives through this monitor's
@@ -22,6 +27,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 final class AppliedState {
   record Capture(LogPosition position, ReplicatedLog.CapturedState state) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(AppliedState.class);
   private static final int MAX_DIGEST_COUNT = 1_024;
 
   private final ReplicatedLog.Applier applier;
@@ -95,6 +101,28 @@ final class AppliedState {
 
   synchronized Capture captureState() {
     return new Capture(position, applier.captureState());
+  }
+
+  /**
+   * Returns a copy of the state at the end of {@code log}, which cannot tell whether its last
+   * entries were committed. It stops before an entry that this release cannot apply.
+   */
+  ReplicatedLog.Applier replayLog(RaftLog log) throws IOException {
+    Capture capture = captureState();
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    capture.state().writeTo(snapshot);
+    AppliedState copy = new AppliedState(applier.createEmptyCopy());
+    copy.restoreSnapshot(capture.position(), new ByteArrayInputStream(snapshot.toByteArray()));
+    try {
+      for (LogEntryProto entry = log.get(capture.position().index() + 1);
+          entry != null;
+          entry = log.get(entry.getIndex() + 1)) {
+        copy.applyEntry(entry);
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Cannot read the log after {}: {}", copy.position, e.toString());
+    }
+    return copy.applier;
   }
 
   /** Returns false if {@code target} is not applied within {@code timeout}. */

@@ -86,6 +86,10 @@ final class LeaderTasks {
     lastRunNanos = nowNanos;
     List<PeerStatus> statuses = context.collectStatuses(local.get(), STATUS_TIMEOUT, _ -> false);
     context.adoptSuspectedLosses(statuses);
+    statuses.stream()
+        .map(status -> ReplacedFindings.decodeFindings(status.getReplacedFindings()))
+        .filter(findings -> !findings.isEmpty())
+        .forEach(context.recoveryTarget::recordReplacedFindings);
     WitnessRecord record =
         new WitnessRecord(
             replica.getLastPosition(),

@@ -213,6 +213,7 @@ final class RatisReplica implements AutoCloseable {
               .setSuspectedLoss(RecoveryCodec.encodePosition(context.getSuspectedLoss()))
               .setReachedAgents(context.reachedAgents.encodeBits())
               .setListedServers(context.reachedAgents.getListedServers())
+              .setReplacedFindings(context.replacedFindings.getPage())
               .addAllConfiguredMonitors(context.listConfiguredNames())
               .build());
     } catch (IllegalStateException | IllegalArgumentException e) {
@@ -313,6 +314,11 @@ final class RatisReplica implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       LOG.warn("Cannot apply a peer's entries: {}", e.toString());
     }
+  }
+
+  /** Must precede the replacement of this log by another. */
+  void saveOpenFindings() throws IOException {
+    context.replacedFindings.saveFindings(appliedState.replayLog(getLog()).listOpenFindings());
   }
 
   private RaftLog getLog() {

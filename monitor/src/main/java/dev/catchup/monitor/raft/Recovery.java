@@ -4,6 +4,7 @@ import dev.catchup.core.recovery.FindingLoss;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.recovery.RecoveryFloor;
 import dev.catchup.core.recovery.RecoveryRule;
+import dev.catchup.core.recovery.ReplicaStatus;
 import dev.catchup.core.recovery.WitnessRecord;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
@@ -71,6 +72,10 @@ final class Recovery {
       replica.markRecovered();
     }
     context.knownMonitors.recordRecovery();
+    // Until then, the state may still be that of the replaced log.
+    if (replica.isApplied(replica.gate.findFloor().orElseThrow().position())) {
+      context.replacedFindings.removeRecorded(context.recoveryTarget::isRecorded);
+    }
     // Ratis shuts down if it starts an election without being a member.
     if (!areElectionsResumed && replica.getMembership().current().contains(context.node.name())) {
       resumeElections();
@@ -114,7 +119,8 @@ final class Recovery {
     }
     PeerStatus local = replica.findStatus().orElseThrow(() -> new IOException("the log is closed"));
     RecoveryRule rule = collectResponses(local);
-    if (rule.isObsoleteLog(RecoveryCodec.decodeReplicaStatus(local.getReplica()))) {
+    ReplicaStatus localStatus = RecoveryCodec.decodeReplicaStatus(local.getReplica());
+    if (rule.isObsoleteLog(localStatus)) {
       replica.gate.markDiverged();
       return Optional.of("this monitor's log predates the cluster's, and is being replaced");
     }
@@ -125,7 +131,13 @@ final class Recovery {
     Set<String> otherNames = new HashSet<>(context.listConfiguredNames());
     otherNames.addAll(context.knownMonitors.getAnnouncedNames());
     switch (rule.decideFloor(hasElapsed(WITNESS_DELAY, startNanos), otherNames)) {
-      case RecoveryFloor floor -> applyFloor(floor, rule);
+      case RecoveryFloor floor -> {
+        // The floor opens the gate, and a leader's snapshot then replaces the log unseen.
+        if (replica.gate.findFloor().isEmpty() && rule.isOutrankedByOtherLog(localStatus)) {
+          replica.saveOpenFindings();
+        }
+        applyFloor(floor, rule);
+      }
       case RecoveryRule.AwaitingWitnesses(int witnessCount) -> {
         return Optional.of(
             ("the monitors' logs are empty, and they start a new cluster only once a majority of the copy agents %s"

@@ -49,6 +49,7 @@ public final class ReplicaContext implements AutoCloseable {
   final ReplicatedLog.RecoveryTarget recoveryTarget;
   final Witnesses witnesses;
   final MetadataFile metadataFile;
+  final ReplacedFindings replacedFindings;
   final Transport transport;
   final KnownMonitors knownMonitors = new KnownMonitors();
   public final NodeEndpoint nodeEndpoint;
@@ -80,6 +81,7 @@ public final class ReplicaContext implements AutoCloseable {
     nodeEndpoint = new NodeEndpoint(node.name(), node.dataDirectory(), transport, _ -> {});
     witnesses = new Witnesses(transport);
     metadataFile = new MetadataFile(node.dataDirectory());
+    replacedFindings = new ReplacedFindings(node.dataDirectory());
     metadataTargets = new Broadcaster<>(transport, PeerServiceGrpc.getStoreMetadataMethod());
     peers = new Broadcaster<>(transport, PeerServiceGrpc.getGetStatusMethod());
     entrySources = new Broadcaster<>(transport, PeerServiceGrpc.getReadEntriesMethod());

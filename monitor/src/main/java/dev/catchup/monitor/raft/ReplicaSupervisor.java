@@ -123,6 +123,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     Run current = run == null ? startReplica() : run;
     RatisReplica replica = current.replica();
     if (replica.gate.isDiverged()) {
+      replica.saveOpenFindings();
       stopReplica();
       archiveStorage();
       throw new IOException("the log has diverged from the leader's, and is being replaced");

@@ -1,12 +1,14 @@
 package dev.catchup.monitor.raft;
 
 import dev.catchup.config.ClusterConfig;
+import dev.catchup.core.finding.RetainedFinding;
 import dev.catchup.core.recovery.FindingLoss;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.Problem;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -29,6 +31,11 @@ public interface ReplicatedLog extends AutoCloseable {
 
     /** Replaces the whole state with that of an empty log. */
     void resetState();
+
+    /** Returns an applier of an empty log, whose state no client reads. */
+    Applier createEmptyCopy();
+
+    List<RetainedFinding> listOpenFindings();
   }
 
   /** An immutable copy of the state, which any thread may write as a snapshot. */
@@ -49,6 +56,10 @@ public interface ReplicatedLog extends AutoCloseable {
     void setFindingLoss(FindingLoss loss);
 
     boolean hasUnrecordedLoss();
+
+    void recordReplacedFindings(List<RetainedFinding> findings);
+
+    boolean isRecorded(RetainedFinding finding);
   }
 
   /** Applies the monitors and the witnesses of {@code config}. */

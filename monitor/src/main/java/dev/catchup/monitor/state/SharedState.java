@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.catchup.core.command.Batch;
 import dev.catchup.core.command.Snapshot;
+import dev.catchup.core.finding.RetainedFinding;
 import dev.catchup.core.inventory.Settings;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.recovery.FindingLoss;
@@ -45,7 +46,11 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
   private final Lock proposalLock = new ReentrantLock(true);
 
   public SharedState(Settings settings) {
-    state = new MonitorState(settings, EvidenceClock.SYSTEM.readNanos());
+    this(new MonitorState(settings, EvidenceClock.SYSTEM.readNanos()));
+  }
+
+  private SharedState(MonitorState state) {
+    this.state = state;
   }
 
   /** Runs concurrently with other readers, so {@code reader} must not change the state. */
@@ -198,6 +203,34 @@ public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.R
     metadata.restoreSnapshot(MonitorSnapshotProto.getDefaultInstance());
     incidents.restoreSnapshot(IncidentHistoryProto.getDefaultInstance());
     update(locked -> locked.resetReplicatedState(EvidenceClock.SYSTEM.readNanos()));
+  }
+
+  @Override
+  public ReplicatedLog.Applier createEmptyCopy() {
+    return new SharedState(
+        this.<MonitorState>read(
+            locked -> locked.createEmptyCopy(EvidenceClock.SYSTEM.readNanos())));
+  }
+
+  @Override
+  public List<RetainedFinding> listOpenFindings() {
+    return read(
+        locked ->
+            locked.listOpenFindings().stream()
+                .map(
+                    finding ->
+                        new RetainedFinding(finding, locked.getAnnotation(finding.id()).notes()))
+                .toList());
+  }
+
+  @Override
+  public void recordReplacedFindings(List<RetainedFinding> findings) {
+    update(locked -> locked.recordReplacedFindings(findings));
+  }
+
+  @Override
+  public boolean isRecorded(RetainedFinding finding) {
+    return read(locked -> locked.isRecorded(finding));
   }
 
   @Override
