@@ -169,3 +169,12 @@ has no such allowance. The cause of the 9.6 s was not recorded.
 `source-failures.yaml` failed once with `false_finding`. Three uncommitted records were rightly found before the watermark had passed them, so their findings had the
 watermark's position, and the first listing came before their names. The checker identifies such a gap only by its key. It now gives an unnamed finding the key that
 the same finding has in a later reply. No second model has checked this change.
+
+## A skip that a later entry undoes
+
+A run with 300,000 skips in a row and a write latency of about a second had three `false_finding`. In the one examined, an absent key was inserted at 991389, and deleted
+1.9 to 3.0 s later. The replay commits each entry at its earliest time, from which the absent key is correct again; the auditor cannot know of the delete before it is really committed.
+The store's journal was not kept, so that the watermark passed the insert within that interval is inferred from the finding's time.
+
+A dropped entry now permits a finding until the latest commit time of the entry that undoes it, and only while the copy has applied no later entry of the key.
+It obliges none, and the finding must close as after a repair at that time. `GroundTruthTest` has both sides of the bound.

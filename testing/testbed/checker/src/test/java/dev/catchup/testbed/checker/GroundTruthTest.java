@@ -33,6 +33,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Cases that the simulated runs lack. The log is a at 10, b at 20, a at 30, all from time 0. */
 final class GroundTruthTest {
@@ -52,6 +54,7 @@ final class GroundTruthTest {
               createEntry(30, "a", WRITER)));
   private final RemovalTimes removals = new RemovalTimes();
   private long time;
+  private long lastAcknowledgementTime;
 
   @BeforeEach
   void assignFirstOwner() {
@@ -87,6 +90,31 @@ final class GroundTruthTest {
 
     assertThat(getVerifiedPosition(truth, 3)).isEqualTo(39);
     assertThat(getVerifiedPosition(truth, 6)).isEqualTo(50);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, false", "6, true"})
+  void permitsFindingOfSkipOnlyWhileTheEntryThatUndoesItMayBeUncommitted(
+      int acknowledgementSecond, boolean isPermitted) throws IOException {
+    entries.add(createEntry(40, "b", WRITER));
+    entries.add(createEntry(50, "b", READER));
+    lastAcknowledgementTime = acknowledgementSecond * SECOND;
+    try (StoreJournal journal = openJournal(0, 0)) {
+      writeEntries(journal, 1, 30, 10, 20, 30);
+      time = 5 * SECOND;
+      StoreWrite write = createWrite(40);
+      write.addSkipped(0, 40, 7);
+      journal.endWrite(journal.beginWrite(write));
+    }
+
+    List<Gap> gaps = deriveTruth(null, COMPLETE_ROWS).gaps();
+
+    assertThat(gaps).hasSize(isPermitted ? 1 : 0);
+    for (Gap gap : gaps) {
+      assertThat(gap.positions().toLongArray()).containsExactly(40);
+      assertThat(gap.findConfirmationTime(true)).isEqualTo(5 * SECOND);
+      assertThat(gap.repair()).isEqualTo(new Moment(5 * SECOND, 6 * SECOND));
+    }
   }
 
   @Test
@@ -326,7 +354,10 @@ final class GroundTruthTest {
             2,
             0);
     return new GroundTruth(spec, new FaultLog(spec, events), List.of(0))
-        .deriveTruth(VIEW, 0, builder.build(_ -> 0, removals));
+        .deriveTruth(
+            VIEW,
+            0,
+            builder.build(position -> position < 50 ? 0 : lastAcknowledgementTime, removals));
   }
 
   private static ShardLogBuilder.Entry createEntry(long position, String key, String aclEntry) {

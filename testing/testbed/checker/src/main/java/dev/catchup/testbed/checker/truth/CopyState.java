@@ -116,6 +116,21 @@ final class CopyState {
     return undone;
   }
 
+  /**
+   * Returns the first committed entry that restores the held version after {@code entry} changed
+   * it, or {@link KeyChains#END} if there is none or the copy has applied a later entry of the key.
+   */
+  int findUnappliedUndoingEntry(int entry) {
+    if (isPassed(entry)) {
+      return KeyChains.END;
+    }
+    int later = chains.getNextEntry(entry);
+    while (later <= headEntry && !isPassed(later)) {
+      later = chains.getNextEntry(later);
+    }
+    return later <= headEntry ? later : KeyChains.END;
+  }
+
   void recordApply(int entry) {
     int keyId = log.keyIds().getInt(entry);
     lastAppliedEntryByKey[keyId] = Math.max(lastAppliedEntryByKey[keyId], entry);

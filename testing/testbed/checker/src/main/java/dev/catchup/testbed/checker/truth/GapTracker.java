@@ -123,6 +123,13 @@ final class GapTracker {
       state.forEachKeyUnreflectedIn(
           previousClaimedEntry, claimedEntry, keyId -> openGap(keyId, moment));
     }
+    for (int entry = previousClaimedEntry + 1;
+        !faultIdBySkippedEntry.isEmpty() && entry <= claimedEntry;
+        entry++) {
+      if (faultIdBySkippedEntry.containsKey(entry)) {
+        addPossibleGap(entry, moment);
+      }
+    }
   }
 
   /** Returns all gaps, including those that are still open. Call once. */
@@ -131,6 +138,26 @@ final class GapTracker {
       endGap(keyId, Moment.NEVER);
     }
     return endedGaps.stream().map(this::convertGap).toList();
+  }
+
+  /**
+   * The replay commits an entry at its earliest time, so one that undoes {@code skippedEntry} may
+   * hide a gap that lasted until its latest. Such a gap permits a finding and obliges none.
+   */
+  private void addPossibleGap(int skippedEntry, Moment moment) {
+    int undoingEntry = state.findUnappliedUndoingEntry(skippedEntry);
+    if (undoingEntry == KeyChains.END
+        || log.latestCommitTimes().getLong(undoingEntry) < moment.earliest()) {
+      return;
+    }
+    TrackedGap gap = new TrackedGap(log.keyIds().getInt(skippedEntry), moment);
+    gap.lowestEntry = skippedEntry;
+    gap.highestEntry = skippedEntry;
+    gap.heldVersions.add(state.getHeldVersion(gap.keyId));
+    gap.end = new Moment(moment.earliest(), log.latestCommitTimes().getLong(undoingEntry));
+    gap.earliestRepairTime = gap.end.earliest();
+    gap.latestRepairTime = gap.end.latest();
+    endedGaps.add(gap);
   }
 
   /** Compaction excuses a version only until the claim passes its successor; returns those keys. */
