@@ -31,13 +31,15 @@ public final class PendingEntries {
     }
   }
 
-  /** About 25 MB of heap. Beyond it, any record may be from an entry that was not kept. */
+  /** About 25 MB of heap. Further entries are summarized by key. */
   private static final int MAX_ENTRY_COUNT = 100_000;
 
   private final Deque<Entry> entries = new ArrayDeque<>();
   private final Map<KeyId, Deque<Entry>> entriesByKey = new HashMap<>();
   private long lastPosition = Positions.BEFORE_FIRST;
-  private long lastDroppedPosition = Positions.NONE;
+
+  /** Null unless an entry above the head did not fit. */
+  private @Nullable PendingKeySummary droppedEntries;
 
   /**
    * Adds an entry, unless it is at or below the last one.
@@ -51,7 +53,8 @@ public final class PendingEntries {
     }
     lastPosition = position;
     if (entries.size() == MAX_ENTRY_COUNT) {
-      lastDroppedPosition = position;
+      droppedEntries = droppedEntries == null ? new PendingKeySummary() : droppedEntries;
+      droppedEntries.addEntry(position, key, projectionIds, fingerprints);
       return;
     }
     Entry entry = new Entry(position, key, projectionIds, fingerprints);
@@ -69,8 +72,8 @@ public final class PendingEntries {
             return keyEntries.isEmpty() ? null : keyEntries;
           });
     }
-    if (lastDroppedPosition <= head) {
-      lastDroppedPosition = Positions.NONE;
+    if (droppedEntries != null && !droppedEntries.advanceHead(head)) {
+      droppedEntries = null;
     }
   }
 
@@ -80,18 +83,19 @@ public final class PendingEntries {
   }
 
   public boolean hasDroppedEntries() {
-    return lastDroppedPosition != Positions.NONE;
+    return droppedEntries != null;
   }
 
   /** Returns whether {@code key} may have a pending entry. */
   public boolean mayContainKey(KeyId key) {
-    return lastDroppedPosition != Positions.NONE || entriesByKey.containsKey(key);
+    return entriesByKey.containsKey(key)
+        || (droppedEntries != null && droppedEntries.containsKey(key));
   }
 
   /** Returns whether a pending entry of {@code key} may give a copy {@code fingerprint}. */
   public boolean mayExplainRecord(KeyId key, long projectionId, long fingerprint) {
     Deque<Entry> keyEntries = entriesByKey.get(key);
-    return lastDroppedPosition != Positions.NONE
+    return (droppedEntries != null && droppedEntries.mayYield(key, projectionId, fingerprint))
         || (keyEntries != null
             && keyEntries.stream().anyMatch(entry -> entry.mayYield(projectionId, fingerprint)));
   }
