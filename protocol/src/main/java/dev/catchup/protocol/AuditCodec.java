@@ -1,5 +1,6 @@
 package dev.catchup.protocol;
 
+import dev.catchup.core.digest.PositionFilter;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.report.SourceTable;
 import dev.catchup.core.round.CopyMessage;
@@ -223,6 +224,8 @@ public final class AuditCodec {
   private static QueryProto encodeQuery(Query query) {
     return QueryProto.newBuilder()
         .setIsRoot(query.isRoot())
+        .setPositionBits(query.filter().positionBits())
+        .setBucketMask(query.filter().bucketMask())
         .addAllSplitRanges(query.splitRanges().stream().map(DigestCodec::encodeRange).toList())
         .addAllListedRanges(query.listedRanges().stream().map(DigestCodec::encodeRange).toList())
         .addAllKeys(DigestCodec.encodeKeys(query.keys()))
@@ -233,6 +236,7 @@ public final class AuditCodec {
   private static Query decodeQuery(QueryProto proto) {
     return new Query(
         proto.getIsRoot(),
+        new PositionFilter(proto.getPositionBits(), proto.getBucketMask()),
         proto.getSplitRangesList().stream().map(DigestCodec::decodeRange).toList(),
         proto.getListedRangesList().stream().map(DigestCodec::decodeRange).toList(),
         DigestCodec.decodeKeys(proto.getKeysList()),

@@ -3,11 +3,11 @@ package dev.catchup.protocol;
 import dev.catchup.core.digest.BucketDigests;
 import dev.catchup.core.digest.Digest;
 import dev.catchup.core.digest.Fingerprints;
-import dev.catchup.core.digest.RecordRange;
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.index.KeyRange;
 import dev.catchup.protocol.v1.BucketDigestsProto;
 import dev.catchup.protocol.v1.DigestProto;
-import dev.catchup.protocol.v1.RecordRangeProto;
+import dev.catchup.protocol.v1.KeyRangeProto;
 import dev.catchup.protocol.v1.RecordsProto;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -33,29 +33,26 @@ final class DigestCodec {
 
   static BucketDigestsProto encodeBuckets(BucketDigests digests) {
     return BucketDigestsProto.newBuilder()
-        .setRange(encodeRange(digests.getRange()))
+        .setPositionBits(digests.getPositionBits())
         .addAllBuckets(digests.listDigests().stream().map(DigestCodec::encodeDigest).toList())
         .build();
   }
 
   static BucketDigests decodeBuckets(BucketDigestsProto proto) {
     return new BucketDigests(
-        decodeRange(proto.getRange()),
+        proto.getPositionBits(),
         proto.getBucketsList().stream().map(DigestCodec::decodeDigest).toList());
   }
 
-  static RecordRangeProto encodeRange(RecordRange range) {
-    return RecordRangeProto.newBuilder()
-        .setPosition(range.position())
-        .setPositionBits(range.positionBits())
-        .setKeyPrefix(range.keyPrefix())
-        .setKeyBits(range.keyBits())
+  static KeyRangeProto encodeRange(KeyRange range) {
+    return KeyRangeProto.newBuilder()
+        .setPrefix(range.prefix())
+        .setBitCount(range.bitCount())
         .build();
   }
 
-  static RecordRange decodeRange(RecordRangeProto proto) {
-    return new RecordRange(
-        proto.getPosition(), proto.getPositionBits(), proto.getKeyPrefix(), proto.getKeyBits());
+  static KeyRange decodeRange(KeyRangeProto proto) {
+    return new KeyRange(proto.getPrefix(), proto.getBitCount());
   }
 
   static List<Long> encodeKeys(List<KeyId> keys) {

@@ -133,7 +133,7 @@ class FailoverTest extends AuditTestBase {
   @Test
   void waitsForSilentAgentOnlyAfterSilenceDuringNarrowing() {
     Request first = openRound();
-    rounds.sendReply(first, first.createReply(new Query(true, List.of(), List.of(), List.of())));
+    rounds.sendReply(first, first.createReply(Query.createForRoot(List.of())));
     rounds.requests.clear();
     rounds.audit.acceptEvent(PREFERRED, UNREACHABLE);
     Request second = assertNewSessionAt(STANDBY);

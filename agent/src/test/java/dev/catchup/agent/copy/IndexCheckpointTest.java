@@ -194,11 +194,7 @@ class IndexCheckpointTest {
     List<KeyId> keys =
         IntStream.range(0, 50).mapToObj(key -> new KeyId(key * 0x9E3779B97F4A7C15L, 1)).toList();
     List<RecordCells> records =
-        shard
-            .getSession()
-            .answerQuery(new Query(false, List.of(), List.of(), List.of(), keys), 0)
-            .orElseThrow()
-            .cells();
+        shard.getSession().answerQuery(Query.createForCells(keys), 0).orElseThrow().cells();
     assertThat(records)
         .allMatch(
             record ->

@@ -78,9 +78,7 @@ final class CellRound {
           if (selected.isEmpty()) {
             continuation.accept(task);
           } else {
-            task.setReply(
-                new SourceMessage.Query(
-                    false, List.of(), List.of(), List.of(), List.copyOf(selected.keySet())));
+            task.setReply(SourceMessage.Query.createForCells(List.copyOf(selected.keySet())));
           }
         });
   }
@@ -113,15 +111,21 @@ final class CellRound {
           "the copy has stated the cells of a key that was not queried");
     }
     long threshold = keys.findThreshold(key);
-    long head = keys.plain().context().head();
+    CellVerdict verdict;
     if (record.computeFingerprint() == key.heldFingerprint) {
-      key.setJudgement(new CellJudgement(cells.evaluateRecord(record, threshold), head, threshold));
+      verdict = cells.evaluateRecord(record, threshold);
     } else if (isProven) {
       // The record has too many cells. In an unproven model, it may only be another record.
       JoinState state = new JoinState(threshold + 1, true, false, null);
-      key.setJudgement(
-          new CellJudgement(
-              new CellVerdict(Positions.NONE, state, true, false, List.of()), head, threshold));
+      verdict = new CellVerdict(Positions.NONE, state, true, false, List.of());
+    } else {
+      return;
     }
+    if (verdict.isUndecidable()
+        && record.rows().isEmpty() == (key.heldFingerprint == Fingerprints.ABSENT)) {
+      boolean isOlderVersion = key.validUntil != Positions.NONE;
+      verdict = cells.evaluateAsWhole(record, threshold, isOlderVersion).orElse(verdict);
+    }
+    key.setJudgement(new CellJudgement(verdict, keys.plain().context().head(), threshold));
   }
 }

@@ -3,9 +3,10 @@ package dev.catchup.core.audit;
 import static dev.catchup.core.digest.Fingerprints.ABSENT;
 
 import dev.catchup.core.digest.BucketDigests;
-import dev.catchup.core.digest.RecordRange;
+import dev.catchup.core.digest.RangeSummary;
 import dev.catchup.core.digest.RecordVisitor;
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.index.KeyRange;
 import dev.catchup.core.round.TableRequest;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.RecordScan;
@@ -43,8 +44,8 @@ final class CopyModel {
   /** A key above the cursor that ended the last verified prefix; it is not among the deviations. */
   private @Nullable Deviation unpassedKey;
 
-  /** Where the narrowing of the last round has stopped. */
-  private @Nullable RecordRange nextRange;
+  /** What the last round's narrowing has left to the next. */
+  Narrowing.Remainder remainder = Narrowing.Remainder.NONE;
 
   private long cursor;
 
@@ -86,7 +87,7 @@ final class CopyModel {
   }
 
   void computeDigests(RoundTask task) {
-    scanSource(task, digests);
+    scanSource(task, List.of(KeyRange.ALL), digests);
   }
 
   /** Returns false once the history lacks the cursor, or an offloaded key may be unexpired. */
@@ -146,14 +147,6 @@ final class CopyModel {
   /** Streams the keys that may have ended the prefix of {@link #findVerifiedPosition}. */
   Stream<Deviation> streamLateKeys() {
     return Stream.concat(deviations.streamAll(), Stream.ofNullable(unpassedKey));
-  }
-
-  @Nullable RecordRange getNextRange() {
-    return nextRange;
-  }
-
-  void setNextRange(@Nullable RecordRange range) {
-    nextRange = range;
   }
 
   /** Returns whether the cursor can move to {@code position}, and reserves the new deviations. */
@@ -302,24 +295,28 @@ final class CopyModel {
     return verified;
   }
 
-  /** Visits the records of a copy without deviations. */
-  void scanSource(RoundTask task, RecordVisitor target) {
-    RecordVisitor visitor = scope.applyRetention(adaptVisitor(target));
-    task.addScan(() -> new RecordScan(source, cursor, projection, visitor));
-  }
-
-  /** Turns the records of {@link #scanSource} into those of this model. */
-  void scanDeviations(RoundTask task, RecordVisitor target) {
-    RecordVisitor visitor = adaptVisitor(target);
+  /** Adds the records of this model to {@code summary}. */
+  void scanRanges(RoundTask task, RangeSummary summary) {
+    scanSource(task, summary.getRanges(), summary);
+    RecordVisitor visitor = adaptVisitor(summary);
     task.addLoop(deviations.getActive(), deviation -> deviation.visitDifference(visitor));
     task.addLoop(() -> deviations.streamParked().iterator(), key -> key.visitDifference(visitor));
-    task.addAction(() -> offloadedKeys.forEachKey(key -> getState(key).visitDifference(visitor)));
+    task.addAction(
+        () ->
+            offloadedKeys.forEachKey(
+                summary::containsKey, key -> getState(key).visitDifference(visitor)));
   }
 
   /** See {@link DeferredEntries#resolveEntriesThrough}. */
   void resolveEntriesThrough(RoundTask task, long threshold) {
     deferredEntries.resolveEntriesThrough(
         task, history, threshold, this::createLateDeviation, key -> findValidUntil(key, false));
+  }
+
+  /** Visits the records of a copy without deviations. */
+  private void scanSource(RoundTask task, List<KeyRange> ranges, RecordVisitor target) {
+    RecordVisitor visitor = scope.applyRetention(adaptVisitor(target));
+    task.addScan(() -> new RecordScan(source, cursor, projection, ranges, visitor));
   }
 
   private boolean canApplyPosition(long position, long head) {

@@ -1,10 +1,13 @@
 package dev.catchup.core.audit;
 
+import static dev.catchup.core.digest.BucketDigests.BUCKET_COUNT;
+
 import dev.catchup.core.digest.BucketDigests;
 import dev.catchup.core.digest.Digest;
+import dev.catchup.core.digest.PositionFilter;
 import dev.catchup.core.digest.RangeSummary;
-import dev.catchup.core.digest.RecordRange;
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.index.KeyRange;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.KeyReport.Overflow;
 import dev.catchup.core.round.SourceMessage.Query;
@@ -16,15 +19,29 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Corrects a model by descending through mismatched ranges, against one snapshot of the copy. */
+/**
+ * Corrects a model against one snapshot of the copy. It descends through ranges of key IDs, among
+ * the records in the mismatched buckets of positions. See journal/large-losses.md.
+ */
 final class Narrowing {
   /**
    * A range whose digests differ.
    *
    * @param recordCount the higher of the two sides' counts
-   * @param minDifferenceCount at least this many records differ
+   * @param differenceCount how many records are expected to differ
    */
-  record Mismatch(RecordRange range, long recordCount, long minDifferenceCount) {}
+  record Mismatch(KeyRange range, long recordCount, long differenceCount) {}
+
+  /**
+   * The part of a descent that a round has left to the next one. The model forgets the keys beyond
+   * the limit, so without this, differences that compaction excuses would hide every later loss.
+   *
+   * @param slices the mismatches of the first split
+   * @param nextKeyHigh the keys below it have been compared
+   */
+  record Remainder(List<Mismatch> slices, long nextKeyHigh) {
+    static final Remainder NONE = new Remainder(List.of(), 0);
+  }
 
   /** A range of at most this many records is listed, which costs less than another round trip. */
   private static final int MAX_LISTED_RECORD_COUNT = 256;
@@ -35,19 +52,25 @@ final class Narrowing {
   static final int SWEEP_RECORD_COUNT = 4096;
 
   private final CopyModel model;
-  private final @Nullable RecordRange firstRange;
+
+  /** In ascending order. */
   private final Deque<Mismatch> pendingMismatches = new ArrayDeque<>();
-  private List<Mismatch> rootMismatches = List.of();
-  private Query query = new Query(true, List.of(), List.of(), List.of());
-  private @Nullable RangeCache cache;
+
+  private Remainder remainder;
+  private PositionFilter filter = PositionFilter.NONE;
+  private Query query = Query.createForRoot(List.of());
   private long correctionCount;
-  private long rootCorrectionCount;
+
+  /** At least this many records would differ if {@code correctionCount} were 0. */
+  private long minDifferenceCount;
+
   private long agreedCount;
   private long maxAgreedCount;
 
   Narrowing(CopyModel model) {
     this.model = model;
-    firstRange = model.getNextRange();
+    remainder = model.remainder;
+    model.remainder = Remainder.NONE;
   }
 
   /** Returns the number of keys for which the model was wrong. */
@@ -61,15 +84,12 @@ final class Narrowing {
    */
   @Nullable Overflow findRemainingMismatches(
       long firstPosition, long head, boolean isPositionless) {
-    long recordCount =
-        rootMismatches.stream().mapToLong(Mismatch::minDifferenceCount).sum()
-            - (correctionCount - rootCorrectionCount);
+    long recordCount = minDifferenceCount - correctionCount;
     if (recordCount <= 0) {
       return null;
     }
-    long from = Math.max(rootMismatches.getFirst().range().position(), firstPosition);
-    long to =
-        isPositionless ? head : Math.max(rootMismatches.getLast().range().getLastPosition(), from);
+    long from = Math.max(filter.getFirstPosition(), firstPosition);
+    long to = isPositionless ? head : Math.max(filter.getLastPosition(), from);
     return new Overflow(Math.min(from, head), Math.min(to, head), recordCount);
   }
 
@@ -78,10 +98,10 @@ final class Narrowing {
     return maxAgreedCount;
   }
 
-  /** Chooses what to ask next, deepest ranges first. */
+  /** Chooses what to ask next, lowest ranges first. */
   Query createQuery(long recordBudget) {
-    List<RecordRange> splitRanges = new ArrayList<>();
-    List<RecordRange> listedRanges = new ArrayList<>();
+    List<KeyRange> splitRanges = new ArrayList<>();
+    List<KeyRange> listedRanges = new ArrayList<>();
     long remainingBudget = recordBudget;
     while (remainingBudget > 0 && !pendingMismatches.isEmpty()) {
       Mismatch mismatch = pendingMismatches.pop();
@@ -89,8 +109,9 @@ final class Narrowing {
         listedRanges.add(mismatch.range());
         remainingBudget -= mismatch.recordCount();
       } else {
+        // A range that the round will not reach need not be split.
         splitRanges.add(mismatch.range());
-        remainingBudget -= RecordRange.BUCKET_COUNT;
+        remainingBudget -= Math.max(BUCKET_COUNT, mismatch.differenceCount());
       }
     }
     // If the round ends before the roots match, the copy agent discards the states of wrong
@@ -100,11 +121,13 @@ final class Narrowing {
             .getDeviations()
             .streamAll()
             .filter(deviation -> !deviation.isStated)
-            .limit(recordBudget == 0 ? 0 : MAX_QUERIED_KEY_COUNT)
+            .limit(MAX_QUERIED_KEY_COUNT)
             .map(deviation -> deviation.key)
             .toList();
-    boolean isRoot = splitRanges.isEmpty() && listedRanges.isEmpty();
-    query = new Query(isRoot, splitRanges, listedRanges, keys);
+    query =
+        splitRanges.isEmpty() && listedRanges.isEmpty()
+            ? Query.createForRoot(keys)
+            : new Query(false, filter, splitRanges, listedRanges, keys, List.of());
     return query;
   }
 
@@ -114,60 +137,84 @@ final class Narrowing {
       throw new IllegalArgumentException(
           "expected %d digests, found %d".formatted(expectedDigestCount, answer.digests().size()));
     }
-    RangeSummary summary = new RangeSummary(query.splitRanges(), query.listedRanges());
-    if (summary.hasRanges()) {
-      scanSource(task, summary);
-      model.scanDeviations(task, summary);
+    RangeSummary summary = query.createSummary();
+    if (!query.isRoot()) {
+      model.scanRanges(task, summary);
     }
     applyRecords(task, answer.records(), summary.getRecords());
     task.addAction(() -> compareDigests(answer, summary));
   }
 
-  private void scanSource(RoundTask task, RangeSummary summary) {
-    RangeCache last = cache;
-    if (last != null
-        && query.splitRanges().stream().allMatch(last::coversRange)
-        && query.listedRanges().stream().allMatch(last::coversRange)) {
-      task.addAction(() -> last.replayRecords(summary));
-    } else {
-      cache = new RangeCache(summary);
-      model.scanSource(task, cache);
-    }
-  }
-
   private void compareDigests(Answer answer, RangeSummary summary) {
     if (query.isRoot()) {
-      BucketDigests expected =
-          model.getDigests().copyWidened(answer.digests().getFirst().getRange().positionBits());
-      BucketDigests found =
-          answer.digests().getFirst().copyWidened(expected.getRange().positionBits());
-      cache = null;
-      agreedCount = 0; // A new descent counts the same records again.
-      rootMismatches = findMismatches(expected, found);
-      rootCorrectionCount = correctionCount;
-      pushMismatches(rootMismatches);
+      beginDescent(compareRoots(answer.digests().getFirst()));
     }
     for (int index = summary.getDigests().size() - 1; index >= 0; index--) {
-      pushMismatches(findMismatches(summary.getDigests().get(index), answer.digests().get(index)));
+      KeyRange range = query.splitRanges().get(index);
+      List<Mismatch> mismatches =
+          findMismatches(range, summary.getDigests().get(index), answer.digests().get(index));
+      if (range.equals(KeyRange.ALL)) {
+        remainder = new Remainder(mismatches, 0);
+      }
+      pushMismatches(mismatches);
     }
-    model.setNextRange(pendingMismatches.isEmpty() ? null : pendingMismatches.peek().range());
+    remainder =
+        pendingMismatches.isEmpty()
+            ? Remainder.NONE
+            : new Remainder(remainder.slices(), findNextKeyHigh());
+    model.remainder = remainder;
     maxAgreedCount = Math.max(maxAgreedCount, agreedCount);
   }
 
-  /**
-   * Puts ascending {@code mismatches} first, except those that earlier rounds have passed. The
-   * model forgets the keys beyond the limit, so without this, differences that compaction excuses
-   * would hide every loss above them.
-   */
-  private void pushMismatches(List<Mismatch> mismatches) {
-    int passedCount = 0;
-    while (firstRange != null
-        && passedCount + 1 < mismatches.size()
-        && mismatches.get(passedCount + 1).range().compareTo(firstRange) <= 0) {
-      passedCount++;
+  /** The first pending range of a resumed descent may begin with keys that have been compared. */
+  private long findNextKeyHigh() {
+    KeyRange range = pendingMismatches.element().range();
+    return range.containsKey(remainder.nextKeyHigh()) ? remainder.nextKeyHigh() : range.prefix();
+  }
+
+  /** Selects the mismatched buckets of positions, and returns their sum. */
+  private Mismatch compareRoots(BucketDigests stated) {
+    BucketDigests expected = model.getDigests().copyWidened(stated.getPositionBits());
+    BucketDigests found = stated.copyWidened(expected.getPositionBits());
+    agreedCount = 0; // A new descent counts the same records again.
+    long bucketMask = 0;
+    long recordCount = 0;
+    long differenceCount = 0;
+    for (int index = 0; index < BUCKET_COUNT; index++) {
+      Mismatch mismatch = compareBucket(KeyRange.ALL, expected, found, index);
+      if (mismatch != null) {
+        bucketMask |= 1L << index;
+        recordCount += mismatch.recordCount();
+        differenceCount += mismatch.differenceCount();
+      }
     }
-    pendingMismatches.addAll(mismatches.subList(0, passedCount));
-    mismatches.subList(passedCount, mismatches.size()).reversed().forEach(pendingMismatches::push);
+    filter = new PositionFilter(expected.getPositionBits(), bucketMask);
+    minDifferenceCount = correctionCount + differenceCount;
+    return new Mismatch(KeyRange.ALL, recordCount, differenceCount);
+  }
+
+  private void beginDescent(Mismatch root) {
+    if (root.recordCount() <= MAX_LISTED_RECORD_COUNT) {
+      remainder = Remainder.NONE;
+    }
+    // The last round did not finish, so the differences are probably dense.
+    pushMismatches(
+        remainder.slices().stream()
+            .map(slice -> new Mismatch(slice.range(), slice.recordCount(), slice.recordCount()))
+            .toList());
+    if (pendingMismatches.isEmpty() && root.differenceCount() > 0) {
+      remainder = Remainder.NONE;
+      pendingMismatches.push(root);
+    }
+  }
+
+  /** Puts ascending {@code mismatches} first, except those that earlier rounds have passed. */
+  private void pushMismatches(List<Mismatch> mismatches) {
+    for (Mismatch mismatch : mismatches.reversed()) {
+      if (Long.compareUnsigned(mismatch.range().getLastKeyHigh(), remainder.nextKeyHigh()) >= 0) {
+        pendingMismatches.push(mismatch);
+      }
+    }
   }
 
   private void applyRecords(
@@ -181,30 +228,38 @@ final class Narrowing {
             correctionCount++;
           }
         });
-    // The copy may hold these keys under another position; that range then mismatches too.
+    // Under another position, a record would be in a mismatched bucket, and so in the same list.
     task.addLoop(
         expected.keySet(),
         key -> {
-          model.setHeldRecord(StoredRecord.createAbsent(key), false);
+          model.setHeldRecord(StoredRecord.createAbsent(key), true);
           correctionCount++;
         });
   }
 
-  private List<Mismatch> findMismatches(BucketDigests expected, BucketDigests found) {
+  private List<Mismatch> findMismatches(
+      KeyRange range, BucketDigests expected, BucketDigests found) {
     List<Mismatch> mismatches = new ArrayList<>();
-    for (int index = 0; index < RecordRange.BUCKET_COUNT; index++) {
-      Digest left = expected.getDigest(index);
-      Digest right = found.getDigest(index);
-      if (left.equals(right)) {
-        agreedCount += left.count();
-      } else {
-        mismatches.add(
-            new Mismatch(
-                expected.getRange().getBucket(index),
-                Math.max(left.count(), right.count()),
-                Math.max(1, Math.abs(left.count() - right.count()))));
+    for (int index = 0; index < BUCKET_COUNT; index++) {
+      Mismatch mismatch = compareBucket(range.getBucket(index), expected, found, index);
+      if (mismatch != null) {
+        mismatches.add(mismatch);
       }
     }
     return mismatches;
+  }
+
+  private @Nullable Mismatch compareBucket(
+      KeyRange range, BucketDigests expected, BucketDigests found, int index) {
+    Digest left = expected.getDigest(index);
+    Digest right = found.getDigest(index);
+    if (left.equals(right)) {
+      agreedCount += left.count();
+      return null;
+    }
+    return new Mismatch(
+        range,
+        Math.max(left.count(), right.count()),
+        Math.max(1, Math.abs(left.count() - right.count())));
   }
 }

@@ -6,6 +6,7 @@ import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.index.KeyTable;
 import dev.catchup.spi.KeyId;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,12 +69,15 @@ final class OffloadedKeys {
     }
   }
 
-  void forEachKey(Consumer<KeyId> consumer) {
+  void forEachKey(Predicate<KeyId> filter, Consumer<KeyId> consumer) {
     if (table != null) {
       for (long slot = table.findNextSlot(0);
           slot != NO_SLOT;
           slot = table.findNextSlot(slot + 1)) {
-        consumer.accept(new KeyId(table.getKeyLow(slot), table.getKeyHigh(slot)));
+        KeyId key = new KeyId(table.getKeyLow(slot), table.getKeyHigh(slot));
+        if (filter.test(key)) {
+          consumer.accept(key);
+        }
       }
     }
   }

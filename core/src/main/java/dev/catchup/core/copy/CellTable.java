@@ -12,6 +12,7 @@ import dev.catchup.spi.KeyId;
 import dev.catchup.spi.copy.RowCells;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -144,7 +145,7 @@ final class CellTable {
       if (isSnapshot ? isInSnapshot(block) : !isRemoved(block)) {
         wordCount += 1 + blocks.getWord(block + CELL_WORD_COUNT);
         if (wordCount > RecordCells.MAX_WORD_COUNT) {
-          return new RecordCells(key, List.of());
+          return new RecordCells(key, List.of(selectFirstTerms(readCells(block))));
         }
         found.add(readCells(block));
       }
@@ -174,6 +175,19 @@ final class CellTable {
     records.readCheckpoint(input);
     rows.readCheckpoint(input);
     pinnedKeys.readCheckpoint(input);
+  }
+
+  private static RowCells selectFirstTerms(RowCells row) {
+    RowCells.Builder terms = new RowCells.Builder();
+    BitSet nodeIndexes = new BitSet();
+    row.visitTerms(
+        (nodeIndex, element, hash) -> {
+          if (!nodeIndexes.get(nodeIndex)) {
+            nodeIndexes.set(nodeIndex);
+            terms.addTerm(nodeIndex, element, hash);
+          }
+        });
+    return terms.drainCells();
   }
 
   private void removeBlock(KeyId key, long block) {

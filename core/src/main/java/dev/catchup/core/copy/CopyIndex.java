@@ -9,6 +9,7 @@ import dev.catchup.core.digest.BucketDigests;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.RecordVisitor;
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.index.KeyRange;
 import dev.catchup.core.index.KeyTable;
 import dev.catchup.core.index.UndoLog;
 import dev.catchup.spi.KeyId;
@@ -273,22 +274,21 @@ public final class CopyIndex {
     if (!hasSnapshot) {
       hasSnapshot = true;
       digests = new BucketDigests();
-      scanSnapshot(digests);
+      scanSnapshot(List.of(KeyRange.ALL), digests);
     }
   }
 
-  void scanSnapshot(RecordVisitor visitor) {
-    for (long slot = records.findNextSlot(0);
-        slot != NO_SLOT;
-        slot = records.findNextSlot(slot + 1)) {
-      if (!isChanged(slot)) {
-        visitor.addRecord(
-            records.getKeyHigh(slot),
-            records.getKeyLow(slot),
-            getPosition(slot),
-            getFingerprint(slot));
-      }
-    }
+  /** May also visit keys outside of {@code ranges}. */
+  void scanSnapshot(List<KeyRange> ranges, RecordVisitor visitor) {
+    records.scanRanges(
+        ranges,
+        slot -> {
+          if (!isChanged(slot)) {
+            long high = records.getKeyHigh(slot);
+            visitor.addRecord(
+                high, records.getKeyLow(slot), getPosition(slot), getFingerprint(slot));
+          }
+        });
     for (int entry = 0; entry < undoLog.getSize(); entry++) {
       if (undoLog.getFingerprint(entry) != ABSENT) {
         visitor.addRecord(

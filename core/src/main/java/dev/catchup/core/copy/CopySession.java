@@ -9,6 +9,7 @@ import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.gap.GapPolicy;
 import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.gap.StoreRead;
+import dev.catchup.core.index.KeyRange;
 import dev.catchup.core.index.UndoLog;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.Progress;
@@ -223,7 +224,8 @@ public final class CopySession {
       heads.clear();
       table.beginSession(!hasSeenEveryWrite);
       if (hasStoredWatermark && index.getPositionBound() > watermark) {
-        index.scanSnapshot(new FrontierCollector(watermark, changes.frontier));
+        index.scanSnapshot(
+            List.of(KeyRange.ALL), new FrontierCollector(watermark, changes.frontier));
       }
     }
     changes.frontier.normalize(Snapshot.MAX_FRONTIER_SIZE);
@@ -344,10 +346,8 @@ public final class CopySession {
     if (!index.hasSnapshot()) {
       return Optional.empty();
     }
-    RangeSummary summary = new RangeSummary(query.splitRanges(), query.listedRanges());
-    if (summary.hasRanges()) {
-      index.scanSnapshot(summary);
-    }
+    RangeSummary summary = query.createSummary();
+    index.scanSnapshot(summary.getRanges(), summary);
     Map<KeyId, StoredRecord> records = summary.getRecords();
     records.putAll(index.findSnapshotRecords(query.keys()));
     List<BucketDigests> digests =

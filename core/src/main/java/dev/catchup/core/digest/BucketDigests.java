@@ -1,19 +1,21 @@
 package dev.catchup.core.digest;
 
-import static dev.catchup.core.digest.RecordRange.BUCKET_BITS;
-import static dev.catchup.core.digest.RecordRange.BUCKET_COUNT;
+import static dev.catchup.core.index.KeyRange.BUCKET_BITS;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The digests of the buckets of one range.
+ * The digests of the buckets of a whole shard, by position, or of one range of key IDs.
  *
  * <p>The digests of a whole shard start at position 0 and merge pairs of buckets as the log grows,
  * so their size does not depend on its length.
  */
 public final class BucketDigests implements RecordVisitor {
+  public static final int BUCKET_COUNT = 1 << BUCKET_BITS;
+
+  private static final int MAX_POSITION_BITS = 62;
   private static final int COUNT = 0;
   private static final int SUM_HIGH = 1;
   private static final int SUM_LOW = 2;
@@ -23,19 +25,16 @@ public final class BucketDigests implements RecordVisitor {
   private static final long[] ZEROS = new long[BUCKET_COUNT * STRIDE];
 
   private long[] values = ZEROS;
-  private RecordRange range;
 
-  /** Creates the digests of a whole, empty shard. */
-  public BucketDigests() {
-    this(new RecordRange(0, BUCKET_BITS, 0, 0));
-  }
+  /** The buckets of a whole shard divide the positions below 2^positionBits. */
+  private int positionBits = BUCKET_BITS;
 
-  BucketDigests(RecordRange range) {
-    this.range = range;
-  }
+  /** Creates the digests of no record. */
+  public BucketDigests() {}
 
-  public BucketDigests(RecordRange range, List<Digest> buckets) {
-    this(range);
+  public BucketDigests(int positionBits, List<Digest> buckets) {
+    checkPositionBits(positionBits);
+    this.positionBits = positionBits;
     if (buckets.size() != BUCKET_COUNT) {
       throw new IllegalArgumentException(
           "expected %d buckets, found %d".formatted(BUCKET_COUNT, buckets.size()));
@@ -45,8 +44,8 @@ public final class BucketDigests implements RecordVisitor {
     }
   }
 
-  public RecordRange getRange() {
-    return range;
+  public int getPositionBits() {
+    return positionBits;
   }
 
   public Digest getDigest(int index) {
@@ -70,10 +69,10 @@ public final class BucketDigests implements RecordVisitor {
     return new Digest(count, high, low);
   }
 
-  /** Returns a copy of the digests of a whole shard that covers at least {@code positionBits}. */
-  public BucketDigests copyWidened(int positionBits) {
-    BucketDigests copy = new BucketDigests(range, listDigests());
-    while (copy.range.positionBits() < positionBits) {
+  /** Returns a copy of the digests of a whole shard with at least {@code minPositionBits}. */
+  public BucketDigests copyWidened(int minPositionBits) {
+    BucketDigests copy = new BucketDigests(positionBits, listDigests());
+    while (copy.positionBits < minPositionBits) {
       copy.doubleRange();
     }
     return copy;
@@ -81,11 +80,20 @@ public final class BucketDigests implements RecordVisitor {
 
   @Override
   public void addRecord(long keyHigh, long keyLow, long position, long fingerprint) {
-    allocateValues();
-    while (position > range.getLastPosition()) {
+    while (position >> positionBits > 0) {
       doubleRange();
     }
-    int offset = range.getBucketIndex(position, keyHigh) * STRIDE;
+    addToBucket(getBucketIndex(position), keyHigh, keyLow, position, fingerprint);
+  }
+
+  @Override
+  public void removeRecord(long keyHigh, long keyLow, long position, long fingerprint) {
+    removeFromBucket(getBucketIndex(position), keyHigh, keyLow, position, fingerprint);
+  }
+
+  void addToBucket(int index, long keyHigh, long keyLow, long position, long fingerprint) {
+    allocateValues();
+    int offset = index * STRIDE;
     long low = Digest.HASHER.hashLongLongLongToLong(keyLow, position, fingerprint);
     long high = Digest.HASHER.hashLongLongLongToLong(keyHigh, position, fingerprint);
     values[offset + COUNT]++;
@@ -93,10 +101,9 @@ public final class BucketDigests implements RecordVisitor {
     values[offset + SUM_HIGH] += high + Digest.getCarry(values[offset + SUM_LOW], low);
   }
 
-  @Override
-  public void removeRecord(long keyHigh, long keyLow, long position, long fingerprint) {
+  void removeFromBucket(int index, long keyHigh, long keyLow, long position, long fingerprint) {
     allocateValues();
-    int offset = range.getBucketIndex(position, keyHigh) * STRIDE;
+    int offset = index * STRIDE;
     long low = Digest.HASHER.hashLongLongLongToLong(keyLow, position, fingerprint);
     long high = Digest.HASHER.hashLongLongLongToLong(keyHigh, position, fingerprint);
     values[offset + COUNT]--;
@@ -122,7 +129,17 @@ public final class BucketDigests implements RecordVisitor {
 
   @Override
   public String toString() {
-    return "BucketDigests[range=" + range + ", root=" + computeRoot() + "]";
+    return "BucketDigests[positionBits=" + positionBits + ", root=" + computeRoot() + "]";
+  }
+
+  static void checkPositionBits(int positionBits) {
+    if (positionBits < BUCKET_BITS || positionBits > MAX_POSITION_BITS) {
+      throw new IllegalArgumentException("positionBits is out of range: " + positionBits);
+    }
+  }
+
+  private int getBucketIndex(long position) {
+    return (int) (Math.max(position, 0) >>> (positionBits - BUCKET_BITS));
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -134,7 +151,7 @@ public final class BucketDigests implements RecordVisitor {
 
   private void doubleRange() {
     allocateValues();
-    range = new RecordRange(0, range.positionBits() + 1, 0, 0);
+    positionBits++;
     for (int index = 0; index < BUCKET_COUNT / 2; index++) {
       setDigest(index, getDigest(2 * index).addDigest(getDigest(2 * index + 1)));
     }

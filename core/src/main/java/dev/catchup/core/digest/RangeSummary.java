@@ -1,15 +1,21 @@
 package dev.catchup.core.digest;
 
+import dev.catchup.core.index.KeyRange;
 import dev.catchup.spi.KeyId;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Computes, in one scan, the bucket digests of some ranges and the records of others. */
+/**
+ * Computes, in one scan, the bucket digests of some ranges and the records of others. It ignores
+ * the records outside of them, and those that its filter excludes.
+ */
 public final class RangeSummary implements RecordVisitor {
-  private final RecordRange[] sortedRanges;
+  private final PositionFilter filter;
+  private final KeyRange[] sortedRanges;
 
   /** Parallel to {@code sortedRanges}; null where the records are listed. */
   private final @Nullable BucketDigests[] digestsByIndex;
@@ -17,26 +23,31 @@ public final class RangeSummary implements RecordVisitor {
   private final List<BucketDigests> digests;
   private final Map<KeyId, StoredRecord> records = new HashMap<>();
 
+  /** The last result of {@link #findRange}. A scan delivers the keys of one range together. */
+  private int lastIndex;
+
   /** No two of the ranges may overlap. */
-  public RangeSummary(List<RecordRange> splitRanges, List<RecordRange> listedRanges) {
+  public RangeSummary(
+      PositionFilter filter, List<KeyRange> splitRanges, List<KeyRange> listedRanges) {
+    this.filter = filter;
     sortedRanges =
         Stream.concat(splitRanges.stream(), listedRanges.stream())
             .sorted()
-            .toArray(RecordRange[]::new);
+            .toArray(KeyRange[]::new);
     digestsByIndex = new BucketDigests[sortedRanges.length];
-    digests = splitRanges.stream().map(BucketDigests::new).toList();
-    for (BucketDigests buckets : digests) {
-      RecordRange range = buckets.getRange();
-      digestsByIndex[findRange(range.position(), range.keyPrefix())] = buckets;
+    digests = splitRanges.stream().map(_ -> new BucketDigests()).toList();
+    for (int index = 0; index < splitRanges.size(); index++) {
+      digestsByIndex[findRange(splitRanges.get(index).prefix())] = digests.get(index);
     }
   }
 
-  public boolean hasRanges() {
-    return sortedRanges.length > 0;
+  /** Returns all ranges, in ascending order. */
+  public List<KeyRange> getRanges() {
+    return Arrays.asList(sortedRanges);
   }
 
-  public boolean containsRecord(long position, long keyHigh) {
-    return findRange(position, keyHigh) >= 0;
+  public boolean containsKey(KeyId key) {
+    return findRange(key.high()) >= 0;
   }
 
   /** Returns the digests in the order of {@code splitRanges}. */
@@ -50,13 +61,14 @@ public final class RangeSummary implements RecordVisitor {
 
   @Override
   public void addRecord(long keyHigh, long keyLow, long position, long fingerprint) {
-    int index = findRange(position, keyHigh);
+    int index = filter.containsPosition(position) ? findRange(keyHigh) : -1;
     if (index < 0) {
       return;
     }
     BucketDigests buckets = digestsByIndex[index];
     if (buckets != null) {
-      buckets.addRecord(keyHigh, keyLow, position, fingerprint);
+      int bucket = sortedRanges[index].getBucketIndex(keyHigh);
+      buckets.addToBucket(bucket, keyHigh, keyLow, position, fingerprint);
     } else {
       KeyId key = new KeyId(keyHigh, keyLow);
       records.put(key, new StoredRecord(key, position, fingerprint));
@@ -65,30 +77,38 @@ public final class RangeSummary implements RecordVisitor {
 
   @Override
   public void removeRecord(long keyHigh, long keyLow, long position, long fingerprint) {
-    int index = findRange(position, keyHigh);
+    int index = filter.containsPosition(position) ? findRange(keyHigh) : -1;
     if (index < 0) {
       return;
     }
     BucketDigests buckets = digestsByIndex[index];
     if (buckets != null) {
-      buckets.removeRecord(keyHigh, keyLow, position, fingerprint);
+      int bucket = sortedRanges[index].getBucketIndex(keyHigh);
+      buckets.removeFromBucket(bucket, keyHigh, keyLow, position, fingerprint);
     } else {
       records.remove(new KeyId(keyHigh, keyLow));
     }
   }
 
-  /** Returns the index of the range that contains a record, or -1. */
-  private int findRange(long position, long keyHigh) {
+  /** Returns the index of the range that contains a key, or -1. */
+  private int findRange(long keyHigh) {
+    if (lastIndex < sortedRanges.length && sortedRanges[lastIndex].containsKey(keyHigh)) {
+      return lastIndex;
+    }
     int low = 0;
     int high = sortedRanges.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (sortedRanges[middle].compareStart(position, keyHigh) <= 0) {
+      if (Long.compareUnsigned(sortedRanges[middle].prefix(), keyHigh) <= 0) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return low > 0 && sortedRanges[low - 1].containsRecord(position, keyHigh) ? low - 1 : -1;
+    if (low == 0 || !sortedRanges[low - 1].containsKey(keyHigh)) {
+      return -1;
+    }
+    lastIndex = low - 1;
+    return lastIndex;
   }
 }

@@ -5,6 +5,7 @@ import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.spi.SplitMix64;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 
@@ -211,25 +212,36 @@ public final class KeyTable {
    * @return 0 after the last page
    */
   public long scanPage(long pageToken, int slotCount, LongConsumer consumer) {
+    return scanPage(pageToken, -1, slotCount, consumer);
+  }
+
+  /**
+   * Like {@link #scanPage(long, int, LongConsumer)}, for the high halves from {@code pageToken}
+   * through {@code lastKeyHigh}. The result after the last page is {@code lastKeyHigh + 1}.
+   */
+  public long scanPage(long pageToken, long lastKeyHigh, int slotCount, LongConsumer consumer) {
     if (!isPageable) {
       throw new IllegalStateException("scanPage requires a table from createPageable");
     }
     // A page is a range of high halves, which no change of the table moves.
-    long firstSlot = getHomeSlot(pageToken);
-    long endSlot = Math.min(capacity, firstSlot + Math.max(2, slotCount));
-    long nextToken = endSlot == capacity ? 0 : Long.divideUnsigned(-1, capacity) * endSlot;
-    long maxOffset = nextToken - 1 - pageToken;
-    long slot = firstSlot;
-    for (long count = 0; count < capacity; count++, slot = getSuccessor(slot)) {
-      if (isEmpty(slot)) {
-        if (firstSlot + count >= endSlot) {
-          break;
-        }
-      } else if (Long.compareUnsigned(getKeyHigh(slot) - pageToken, maxOffset) <= 0) {
+    long endSlot = getHomeSlot(pageToken) + Math.max(2, slotCount);
+    long nextToken =
+        endSlot > getHomeSlot(lastKeyHigh)
+            ? lastKeyHigh + 1
+            : Long.divideUnsigned(-1, capacity) * endSlot;
+    scanKeys(pageToken, nextToken - 1, consumer);
+    return nextToken;
+  }
+
+  /** Passes each slot with a key of the disjoint {@code ranges} once, and perhaps other slots. */
+  public void scanRanges(List<KeyRange> ranges, LongConsumer consumer) {
+    if (multiplier == 1) {
+      ranges.forEach(range -> scanKeys(range.prefix(), range.getLastKeyHigh(), consumer));
+    } else if (!ranges.isEmpty()) {
+      for (long slot = findNextSlot(0); slot != NO_SLOT; slot = findNextSlot(slot + 1)) {
         consumer.accept(slot);
       }
     }
-    return nextToken;
   }
 
   public long getKeyHigh(long slot) {
@@ -276,6 +288,22 @@ public final class KeyTable {
     }
     // A probe ends only at an empty slot.
     CheckpointInput.checkValue(size <= capacity * MAX_LOAD, "key count", size);
+  }
+
+  /** Requires the multiplier 1. */
+  private void scanKeys(long firstKeyHigh, long lastKeyHigh, LongConsumer consumer) {
+    long slot = getHomeSlot(firstKeyHigh);
+    long homeSlotCount = getHomeSlot(lastKeyHigh) - slot + 1;
+    long maxOffset = lastKeyHigh - firstKeyHigh;
+    for (long count = 0; count < capacity; count++, slot = getSuccessor(slot)) {
+      if (isEmpty(slot)) {
+        if (count >= homeSlotCount) {
+          break;
+        }
+      } else if (Long.compareUnsigned(getKeyHigh(slot) - firstKeyHigh, maxOffset) <= 0) {
+        consumer.accept(slot);
+      }
+    }
   }
 
   /** Returns the slot that holds a key, or the empty slot where it belongs. */

@@ -8,7 +8,8 @@ import java.util.List;
 /**
  * What a copy holds for one key of a joined view.
  *
- * @param rows the cells of each stored row; empty if the record is absent, or has too many to state
+ * @param rows the cells of each stored row; empty if the record is absent. If it has too many to
+ *     state, the first term of each node in one row
  */
 public record RecordCells(KeyId key, List<RowCells> rows) {
   /** Bounds one record, and the records of one message before the last, to 8 MiB. */

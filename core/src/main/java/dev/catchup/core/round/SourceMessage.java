@@ -1,7 +1,9 @@
 package dev.catchup.core.round;
 
-import dev.catchup.core.digest.RecordRange;
+import dev.catchup.core.digest.PositionFilter;
+import dev.catchup.core.digest.RangeSummary;
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.index.KeyRange;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Progress;
@@ -121,21 +123,28 @@ public sealed interface SourceMessage {
    * Asks for the next level of narrowing.
    *
    * @param isRoot asks for the bucket digests of the whole shard; there are then no ranges
+   * @param filter selects the records of the ranges that count
    * @param cellKeys of a joined view, the keys whose cells are asked for once narrowing has ended
    */
   record Query(
       boolean isRoot,
-      List<RecordRange> splitRanges,
-      List<RecordRange> listedRanges,
+      PositionFilter filter,
+      List<KeyRange> splitRanges,
+      List<KeyRange> listedRanges,
       List<KeyId> keys,
       List<KeyId> cellKeys)
       implements SourceMessage {
-    public Query(
-        boolean isRoot,
-        List<RecordRange> splitRanges,
-        List<RecordRange> listedRanges,
-        List<KeyId> keys) {
-      this(isRoot, splitRanges, listedRanges, keys, List.of());
+    public static Query createForRoot(List<KeyId> keys) {
+      return new Query(true, PositionFilter.NONE, List.of(), List.of(), keys, List.of());
+    }
+
+    public static Query createForCells(List<KeyId> cellKeys) {
+      return new Query(false, PositionFilter.NONE, List.of(), List.of(), List.of(), cellKeys);
+    }
+
+    /** Returns the visitor with which either side summarizes the ranges. */
+    public RangeSummary createSummary() {
+      return new RangeSummary(filter, splitRanges, listedRanges);
     }
   }
 

@@ -5,6 +5,7 @@ import static dev.catchup.core.index.KeyTable.NO_SLOT;
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.index.KeyNameStore;
+import dev.catchup.core.index.KeyRange;
 import dev.catchup.core.index.KeyTable;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -68,6 +69,15 @@ final class KeyIndex {
 
   long scanPage(long pageToken, int slotCount, LongConsumer consumer) {
     return table.scanPage(pageToken, slotCount, consumer);
+  }
+
+  long scanPage(long pageToken, long lastKeyHigh, int slotCount, LongConsumer consumer) {
+    return table.scanPage(pageToken, lastKeyHigh, slotCount, consumer);
+  }
+
+  /** Returns about how many slots a scan of {@code range} examines. */
+  long estimateSlotCount(KeyRange range) {
+    return 1 + (table.getSize() >>> range.bitCount());
   }
 
   /** A new key is deleted, at {@link Positions#BEFORE_FIRST}. */

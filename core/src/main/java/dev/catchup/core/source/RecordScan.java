@@ -2,6 +2,8 @@ package dev.catchup.core.source;
 
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.RecordVisitor;
+import dev.catchup.core.index.KeyRange;
+import java.util.List;
 
 /**
  * Visits each record of a projection as of one position once, in pages. Between two pages the shard
@@ -11,16 +13,30 @@ public final class RecordScan {
   private final SourceShard shard;
   private final long position;
   private final int projection;
+  private final List<KeyRange> ranges;
   private final RecordVisitor visitor;
 
   /** The entries below it name the versions that were overwritten before the scan began. */
   private final long endEntry;
 
   private long nextEntry;
+  private int rangeIndex;
   private long pageToken;
 
   /** Begins a scan; {@code position} is at or above the history floor. */
   public RecordScan(SourceShard shard, long position, int projection, RecordVisitor visitor) {
+    this(shard, position, projection, List.of(KeyRange.ALL), visitor);
+  }
+
+  /** Begins a scan that may omit the keys outside of {@code ranges}, which are disjoint. */
+  public RecordScan(
+      SourceShard shard,
+      long position,
+      int projection,
+      List<KeyRange> ranges,
+      RecordVisitor visitor) {
+    this.ranges = ranges;
+    pageToken = ranges.getFirst().prefix();
     this.shard = shard;
     this.position = position;
     this.projection = projection;
@@ -36,8 +52,21 @@ public final class RecordScan {
       return true;
     }
     KeyIndex index = shard.getIndex();
-    pageToken = index.scanPage(pageToken, pageSize, slot -> visitSlot(index, slot));
-    return pageToken != 0;
+    for (long slotCount = 0; slotCount < pageSize; ) {
+      KeyRange range = ranges.get(rangeIndex);
+      pageToken =
+          index.scanPage(
+              pageToken, range.getLastKeyHigh(), pageSize, slot -> visitSlot(index, slot));
+      if (pageToken != range.getLastKeyHigh() + 1) {
+        return true;
+      }
+      if (++rangeIndex == ranges.size()) {
+        return false;
+      }
+      pageToken = ranges.get(rangeIndex).prefix();
+      slotCount += index.estimateSlotCount(range);
+    }
+    return true;
   }
 
   private void scanEntries(long pageEnd) {

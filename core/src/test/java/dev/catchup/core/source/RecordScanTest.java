@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.digest.RecordVisitor;
 import dev.catchup.core.digest.StoredRecord;
+import dev.catchup.core.index.KeyRange;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.SplitMix64;
 import java.lang.foreign.Arena;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class RecordScanTest {
@@ -37,6 +39,33 @@ class RecordScanTest {
       while (scan.scanPage(random.nextInt(1, 40))) {
         appendEntries(random.nextInt(30));
         shard.trimHistory(1, random.nextLong(-1, position + 1));
+      }
+
+      assertThat(visited).as("seed %d", seed).containsExactlyInAnyOrderElementsOf(expected);
+      shard.releaseMemory();
+    }
+  }
+
+  @Test
+  void visitsEachRecordOfSomeRangesOnce() {
+    for (int seed = 0; seed < 500; seed++) {
+      beginShard(seed);
+      appendEntries(random.nextInt(3000));
+      List<KeyRange> ranges =
+          random
+              .ints(random.nextInt(1, 40), 0, 64)
+              .distinct()
+              .sorted()
+              .mapToObj(KeyRange.ALL::getBucket)
+              .toList();
+      Predicate<StoredRecord> isInRange =
+          record -> ranges.stream().anyMatch(range -> range.containsKey(record.key().high()));
+      List<StoredRecord> expected = records.values().stream().filter(isInRange).toList();
+
+      List<StoredRecord> visited = new ArrayList<>();
+      RecordScan scan = new RecordScan(shard, head, 0, ranges, new Collector(visited));
+      while (scan.scanPage(random.nextInt(1, 40))) {
+        appendEntries(random.nextInt(30));
       }
 
       assertThat(visited).as("seed %d", seed).containsExactlyInAnyOrderElementsOf(expected);

@@ -50,7 +50,7 @@ final class ShardRounds {
   /** However slow the steps are. */
   private static final int GUARANTEED_STEP_COUNT = 8;
 
-  /** Exceeds the depth of the widest range of positions, and that of the key IDs below it. */
+  /** Exceeds the depth of the narrowest range of key IDs. */
   private static final int MAX_DESCENT_STEP_COUNT = 24;
 
   private final CopyShard shard;

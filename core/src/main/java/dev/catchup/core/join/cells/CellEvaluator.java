@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +95,27 @@ public final class CellEvaluator {
       }
     }
     return createVerdict(outcome, threshold, hasCount, List.copyOf(fieldNames));
+  }
+
+  /**
+   * Judges a record whose cells cannot be compared, and which equals no version of the derived log
+   * from {@code threshold} on. If none of its rows has changed since, no mixture of their versions
+   * explains it either.
+   *
+   * @param record has at least the first term of each node in one row, unless it is absent
+   * @param isOlderVersion whether it equals an earlier version of the derived log
+   */
+  public Optional<CellVerdict> evaluateAsWhole(
+      RecordCells record, long threshold, boolean isOlderVersion) {
+    long lastPosition =
+        Math.max(derived.getLatestVersion(record.key(), 0).position(), findFloor(rows, derived));
+    RecordCells firstRow = new RecordCells(record.key(), record.rows().stream().limit(1).toList());
+    if (lastPosition > threshold || new HeldCells(tree, rowsIndex, firstRow).hasDistinctValues()) {
+      return Optional.empty();
+    }
+    // The record may lack an earlier entry too, but only this one's claim dates the gap safely.
+    JoinState state = new JoinState(lastPosition, true, false, null);
+    return Optional.of(new CellVerdict(Positions.NONE, state, false, !isOlderVersion, List.of()));
   }
 
   private CellVerdict createVerdict(

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** The cells of one stored record, by node. */
 final class HeldCells {
@@ -55,6 +56,14 @@ final class HeldCells {
     return rowsIndex < 0
         && rows.size() == 1
         && rows.getFirst().terms.stream().noneMatch(term -> term.nodeIndex == JoinTree.ROOT_INDEX);
+  }
+
+  /**
+   * Returns whether a stored value may stand for several, so that equal cells differ as a whole.
+   */
+  boolean hasDistinctValues() {
+    return IntStream.range(0, tree.nodes().size())
+        .anyMatch(index -> isDistinct(new NodeCells(index, tree.getNode(index).kind(), false)));
   }
 
   /** With one stored row for each element, each of them repeats the cells of the other nodes. */
