@@ -19,6 +19,9 @@ final class GapMatcher {
   private final NavigableMap<Long, List<Integer>> gapsByPosition = new TreeMap<>();
   private final Map<String, List<Integer>> gapsByKey = new HashMap<>();
 
+  /** The gaps with a position that another key's gap has too. A skipped hot key has thousands. */
+  private final BitSet sharingGaps = new BitSet();
+
   GapMatcher(List<Gap> gaps) {
     this.gaps = gaps;
     for (int index = 0; index < gaps.size(); index++) {
@@ -28,6 +31,10 @@ final class GapMatcher {
         gapsByPosition.computeIfAbsent(position, _ -> new ArrayList<>(1)).add(index);
       }
     }
+    gapsByPosition.values().stream()
+        .filter(
+            indexes -> indexes.stream().map(index -> gaps.get(index).key()).distinct().count() > 1)
+        .forEach(indexes -> indexes.forEach(sharingGaps::set));
   }
 
   /** Returns the gaps in the finding's range; if it names a single key, only those of that key. */
@@ -54,6 +61,7 @@ final class GapMatcher {
   BitSet findGapsWithSharedPosition(Finding finding, BitSet matches) {
     BitSet shared = new BitSet();
     matches.stream()
+        .filter(sharingGaps::get)
         .filter(index -> !gaps.get(index).key().equals(finding.firstKey()))
         .filter(index -> sharesPosition(gaps.get(index), matches))
         .forEach(shared::set);
