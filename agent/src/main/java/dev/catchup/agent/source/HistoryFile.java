@@ -1,21 +1,21 @@
 package dev.catchup.agent.source;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.source.ChunkPool;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +27,14 @@ final class HistoryFile implements ChunkPool.ExtentSupplier {
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryFile.class);
   private static final int EXTENT_BYTE_COUNT = 16 << 20;
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final byte[] ZEROS = new byte[256 << 10];
 
   private final Path path;
   private final LongSupplier maxByteCount;
-  private final ByteBuffer zeros = ByteBuffer.allocateDirect(1 << 20);
-  private long byteCount;
+
+  /** Only the collector unmaps a file, so its blocks are freed by truncating it. */
+  private final Map<MemorySegment, RandomAccessFile> filesByExtent = new ConcurrentHashMap<>();
+
   private volatile long failureNanos;
   private volatile @Nullable Problem failure;
 
@@ -48,18 +51,12 @@ final class HistoryFile implements ChunkPool.ExtentSupplier {
   @Override
   public synchronized Optional<MemorySegment> allocateExtent() {
     boolean isBackingOff = failure != null && System.nanoTime() - failureNanos < RETRY_NANOS;
+    long byteCount = (long) filesByExtent.size() * EXTENT_BYTE_COUNT;
     if (byteCount >= maxByteCount.getAsLong() || isBackingOff) {
       return Optional.empty();
     }
-    // The mapping outlives the file's name, so no crash leaves a file behind.
-    try (FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, DELETE_ON_CLOSE)) {
-      // Writing reserves the blocks. A store into a sparse mapping on a full disk would crash.
-      while (channel.position() < EXTENT_BYTE_COUNT) {
-        channel.write(zeros.clear());
-      }
-      MemorySegment extent =
-          channel.map(FileChannel.MapMode.READ_WRITE, 0, EXTENT_BYTE_COUNT, Arena.ofAuto());
-      byteCount += EXTENT_BYTE_COUNT;
+    try {
+      MemorySegment extent = mapFile(new RandomAccessFile(path.toFile(), "rw"));
       failure = null;
       return Optional.of(extent);
     } catch (IOException e) {
@@ -68,6 +65,33 @@ final class HistoryFile implements ChunkPool.ExtentSupplier {
       failureNanos = System.nanoTime();
       failure = new Problem(Reason.DISK_FULL, detail);
       return Optional.empty();
+    }
+  }
+
+  @Override
+  public void releaseExtent(MemorySegment extent) {
+    try (RandomAccessFile file = requireNonNull(filesByExtent.remove(extent))) {
+      file.setLength(0);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot truncate {}: {}", path, e.toString());
+    }
+  }
+
+  private MemorySegment mapFile(RandomAccessFile file) throws IOException {
+    try {
+      Files.delete(path); // So no crash leaves a file behind.
+      // Writing reserves the blocks. A store into a sparse mapping on a full disk would crash.
+      while (file.getFilePointer() < EXTENT_BYTE_COUNT) {
+        file.write(ZEROS);
+      }
+      MemorySegment extent =
+          file.getChannel()
+              .map(FileChannel.MapMode.READ_WRITE, 0, EXTENT_BYTE_COUNT, Arena.ofAuto());
+      filesByExtent.put(extent, file);
+      return extent;
+    } catch (IOException e) {
+      file.close();
+      throw e;
     }
   }
 }

@@ -12,6 +12,9 @@ import dev.catchup.core.source.RequiredPositions;
 import dev.catchup.core.source.SourceShard;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.WeakHashMap;
+import dev.catchup.core.source.ChunkPool;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -34,6 +37,10 @@ final class HistoryTrimmer implements AutoCloseable {
   private final Supplier<AuditConfig> audit;
   private final PeriodicThread thread = new PeriodicThread("history-trim", this::trimHistory);
   private final long startNanos = System.nanoTime();
+
+  /** Includes those of replaced layouts, until they are collected. */
+  private final Set<ChunkPool> pools = Collections.newSetFromMap(new WeakHashMap<>());
+
   private long lastTrimNanos = startNanos;
   private volatile Set<String> viewNames = Set.of();
   private volatile Map<ShardHandle, Set<String>> copiedViewsByShard = Map.of();
@@ -104,6 +111,8 @@ final class HistoryTrimmer implements AutoCloseable {
       ShardHandle.runAll(shards, shard -> forceTrim(shard, cutoffNanos));
       ageNanos -= ageNanos / 4;
     }
+    pools.add(layout.get().pool());
+    pools.forEach(ChunkPool::releaseSurplusExtents);
     return TRIM_INTERVAL;
   }
 

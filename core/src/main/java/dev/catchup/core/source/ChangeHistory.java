@@ -42,6 +42,9 @@ public final class ChangeHistory {
 
   private static final int MAX_HINT_DISTANCE = 32;
 
+  /** Bounds the time for which one call of {@link #relocateChunks} holds up the shard's loop. */
+  private static final int MAX_RELOCATED_CHUNK_COUNT = 64;
+
   private record Chunk(WordArray words, boolean isPooled) {
     Chunk(MemorySegment memory, boolean isPooled) {
       this(new WordArray(memory), isPooled);
@@ -298,6 +301,21 @@ public final class ChangeHistory {
     }
     firstIndex = index;
     releaseChunks((int) ((index >>> chunkShift) - firstChunkNumber));
+  }
+
+  /** A shard with few writes keeps a chunk for hours, and so would keep its whole extent. */
+  void relocateChunks() {
+    int remainingCount = pool.hasSurplus() ? MAX_RELOCATED_CHUNK_COUNT : 0;
+    for (int index = 0; index < chunks.size() && remainingCount > 0; index++) {
+      MemorySegment memory = chunks.get(index).words().getSegment();
+      Optional<MemorySegment> target =
+          chunks.get(index).isPooled() ? pool.acquireLowerChunk(memory) : Optional.empty();
+      if (target.isPresent()) {
+        chunks.set(index, new Chunk(target.get().copyFrom(memory), true));
+        pool.releaseChunk(memory);
+        remainingCount--;
+      }
+    }
   }
 
   /** Returns all memory to the pool. The history must not be used afterwards. */

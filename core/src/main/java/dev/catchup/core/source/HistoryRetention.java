@@ -100,6 +100,7 @@ final class HistoryRetention {
       end++;
     }
     dropHistoryBefore(end);
+    history.relocateChunks();
     if (keepsDeletedKeys) {
       limitDeletedKeys();
     } else if (checkedEndIndex == Long.MAX_VALUE
