@@ -147,6 +147,7 @@ final class CelExpression {
       case TRUE -> true;
       case FALSE -> false;
       case NULL -> NullValue.NULL_VALUE;
+      case OVERSIZED -> throw JsonDocument.createOversizedException();
     };
   }
 

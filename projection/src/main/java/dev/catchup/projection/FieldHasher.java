@@ -118,6 +118,7 @@ final class FieldHasher {
           case FALSE -> bindScalar(scalarHasher.hashBoolean(false));
           case NULL -> jsonHasher.isAbsent(node) ? 0 : bindName(jsonHasher.hashValue(node));
           case ARRAY -> sumElements(node);
+          case OVERSIZED -> throw JsonDocument.createOversizedException();
           case OBJECT -> throw scalarHasher.createTypeException("an object");
         };
     return node.kind == JsonDocument.Kind.ARRAY ? hash : omitRepeat(hash);

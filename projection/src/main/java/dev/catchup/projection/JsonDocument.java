@@ -11,6 +11,7 @@ import dev.catchup.projection.value.InvalidValueException;
 import dev.catchup.projection.value.Numbers;
 import dev.catchup.projection.value.ValueHasher;
 import dev.catchup.spi.JsonNull;
+import dev.catchup.spi.OversizedValue;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +34,9 @@ final class JsonDocument {
     DECIMAL,
     TRUE,
     FALSE,
-    NULL
+    NULL,
+    /** {@link OversizedValue#MARKER}, which no projection can read. */
+    OVERSIZED
   }
 
   /** One value; valid until the next parse. Members are linked in no particular order. */
@@ -127,6 +130,9 @@ final class JsonDocument {
   /** Bounds the recursion here, and in each consumer of the nodes. */
   private static final int MAX_DEPTH = 500;
 
+  /** A node takes about 80 bytes, and its text as few as two. */
+  private static final int MAX_NODE_COUNT = 1 << 23;
+
   private static final int MAX_REUSED_BYTE_COUNT = 64 << 10;
   private static final int NOT_DECODED = -1;
 
@@ -148,6 +154,10 @@ final class JsonDocument {
     this.hasher = hasher;
     scanner = new JsonScanner(hasher);
     jsonNullNameHash = hasher.hashName(JsonNull.MEMBER_NAME);
+  }
+
+  static InvalidValueException createOversizedException() {
+    return new InvalidValueException(OversizedValue.DETAIL);
   }
 
   Node parseObject(byte[] json, int offset, int length) {
@@ -214,6 +224,14 @@ final class JsonDocument {
     return end;
   }
 
+  private static Kind classifyMarker(Node onlyMember) {
+    return switch (onlyMember.kind) {
+      case NULL -> Kind.NULL;
+      case TRUE -> Kind.OVERSIZED;
+      default -> Kind.OBJECT;
+    };
+  }
+
   private int readMembers(Node object, int start, int depth, int parentSlot) {
     requireWithinLimit(depth, MAX_DEPTH);
     byte[] input = scanner.getInput();
@@ -249,13 +267,13 @@ final class JsonDocument {
       nameSum += member.nameHash;
       nameBits |= 1L << member.nameHash;
     }
-    object.isJsonNull =
-        memberCount == 1
-            && lastMember != null
-            && lastMember.nameHash == jsonNullNameHash
-            && lastMember.kind == Kind.NULL;
-    object.setKind(object.isJsonNull ? Kind.NULL : Kind.OBJECT);
-    object.firstChild = object.isJsonNull ? null : lastMember;
+    Kind kind =
+        memberCount == 1 && lastMember != null && lastMember.nameHash == jsonNullNameHash
+            ? classifyMarker(lastMember)
+            : Kind.OBJECT;
+    object.isJsonNull = kind == Kind.NULL;
+    object.setKind(kind);
+    object.firstChild = kind == Kind.OBJECT ? lastMember : null;
     object.nameBits = nameBits;
     if (Long.bitCount(nameBits) != memberCount && hasRepeatedName(object, memberCount, nameSum)) {
       removeOverriddenMembers(object);
@@ -406,7 +424,8 @@ final class JsonDocument {
   }
 
   private void addNodes() {
-    nodes = Arrays.copyOf(nodes, nodeCount + nodeCount / 2 + 8);
+    requireWithinLimit(nodeCount + 1, MAX_NODE_COUNT);
+    nodes = Arrays.copyOf(nodes, Math.min(nodeCount + nodeCount / 2 + 8, MAX_NODE_COUNT));
     for (int index = nodeCount; index < nodes.length; index++) {
       nodes[index] = new Node();
     }

@@ -55,6 +55,7 @@ final class JsonHasher {
       case TRUE -> hasher.hashBoolean(true);
       case FALSE -> hasher.hashBoolean(false);
       case NULL -> hasher.hashNull(isDistinctJsonNull(node));
+      case OVERSIZED -> throw JsonDocument.createOversizedException();
     };
   }
 

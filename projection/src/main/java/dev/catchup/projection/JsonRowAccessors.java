@@ -79,7 +79,7 @@ public final class JsonRowAccessors implements RowAccessors {
         case LONG -> Long.toString(values.getFirst().longValue);
         case TRUE -> "t";
         case FALSE -> "f";
-        case NULL, ARRAY, OBJECT -> throw new InvalidValueException("not one scalar");
+        case NULL, ARRAY, OBJECT, OVERSIZED -> throw new InvalidValueException("not one scalar");
       };
     }
   }

@@ -68,7 +68,8 @@ final class MemberPath {
     if (node == null) {
       return;
     }
-    if (segmentIndex == nameHashes.length) {
+    // An oversized value may hold the rest of the path, so its consumer must reject it.
+    if (segmentIndex == nameHashes.length || node.kind == Kind.OVERSIZED) {
       values.add(node);
     } else if (node.kind == Kind.OBJECT) {
       int previousSize = values.size();

@@ -12,6 +12,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.projection.value.ValueHasher;
+import dev.catchup.spi.OversizedValue;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHasher;
 import java.util.BitSet;
@@ -57,6 +58,37 @@ class DocumentProjectorTest {
     ProjectionResult result = projectDocument(new Projection(filter, null, List.of()), json);
     assertThat(result.causes()).isEmpty();
     assertThat(result.rowHashes()).hasSize(expectedRowCount);
+  }
+
+  @Test
+  void rejectsOversizedValueOnlyInProjectionsThatReadIt() {
+    String json = "{\"a\":\"x\",\"meta\":" + OversizedValue.MARKER + "}";
+
+    assertThat(projectDocument(TWO_STRINGS, json).rowHashes())
+        .isEqualTo(projectDocument(TWO_STRINGS, "{\"a\":\"x\"}").rowHashes())
+        .hasSize(1);
+    for (Projection projection :
+        List.of(
+            Projection.WHOLE_DOCUMENT,
+            new Projection("doc.meta != null", null, TWO_STRINGS.fields()),
+            new Projection(null, null, List.of(new FieldDeclaration("meta", STRING))),
+            new Projection(null, null, List.of(new FieldDeclaration("o", STRING, "meta.owner"))))) {
+      assertThat(projectDocument(projection, json).causes())
+          .singleElement()
+          .asString()
+          .endsWith(OversizedValue.DETAIL);
+    }
+  }
+
+  @Test
+  void rejectsDocumentWithMoreValuesThanItsLimit() {
+    String json = "{\"c\":[" + "1,".repeat((1 << 23) - 2) + "1]}";
+
+    assertThat(projectDocument(TWO_STRINGS, json).causes())
+        .singleElement()
+        .asString()
+        .contains("limit");
+    assertThat(projectDocument(TWO_STRINGS, json.replaceFirst("1,", "")).causes()).isEmpty();
   }
 
   @Test

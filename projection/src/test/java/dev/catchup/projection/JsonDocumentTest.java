@@ -233,6 +233,7 @@ class JsonDocumentTest {
       case DECIMAL -> new JacksonOracle.Decimal(node.getText());
       case TRUE -> true;
       case FALSE -> false;
+      case OVERSIZED -> throw new AssertionError("no document has that marker");
       case NULL -> node.isJsonNull ? JacksonOracle.Null.MARKED : JacksonOracle.Null.PLAIN;
     };
   }

@@ -163,17 +163,17 @@ public final class PgOutputDecoder {
     for (int tupleIndex = 0; tupleIndex < valueCount; tupleIndex++) {
       int index = layout.columnIndexes().get(tupleIndex);
       byte kind = message.get();
-      byte[] value = null;
       if (kind == 't') {
         int length = message.getInt();
         Objects.checkFromIndexSize(message.position(), length, message.limit());
-        value = new byte[length];
-        message.get(value);
-      }
-      if (index >= 0 && kind == 'u') {
+        if (index >= 0) {
+          row.copyValue(index, message, length);
+        }
+        message.position(message.position() + length);
+      } else if (index >= 0 && kind == 'u') {
         row.markOmitted(index);
       } else if (index >= 0) {
-        row.setValue(index, value);
+        row.setValue(index, null);
       }
     }
     return row;

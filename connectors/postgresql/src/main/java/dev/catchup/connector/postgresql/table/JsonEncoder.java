@@ -6,12 +6,14 @@ import dev.catchup.connector.support.value.MalformedText;
 import dev.catchup.connector.support.value.TypeFamily;
 import dev.catchup.connector.support.value.ValueConversion;
 import dev.catchup.spi.JsonNull;
+import dev.catchup.spi.OversizedValue;
 import dev.catchup.spi.SourceSchema;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -65,6 +67,9 @@ public final class JsonEncoder {
     }
   }
 
+  /** Whitespace after the document, which spares {@link #isOversized} a search. */
+  private static final byte OVERSIZED_ROW_END = '\n';
+
   private static final byte[] NULL = "null".getBytes(UTF_8);
   private static final byte[] TRUE = "true".getBytes(UTF_8);
   private static final byte[] FALSE = "false".getBytes(UTF_8);
@@ -84,16 +89,30 @@ public final class JsonEncoder {
     }
     output.reset();
     output.write('{');
+    BitSet oversizedIndexes = row.findOversizedIndexes();
     for (int index = 0; index < members.length; index++) {
-      writeMember(members[index], row.getValue(index));
+      writeName(members[index]);
+      if (oversizedIndexes.get(index)) {
+        writeBytes(OversizedValue.MARKER.getBytes(UTF_8));
+      } else {
+        writeValue(members[index], row.getValue(index));
+      }
     }
     writeBytes(suffix);
+    if (!oversizedIndexes.isEmpty()) {
+      output.write(OVERSIZED_ROW_END);
+    }
     byte[] json = Arrays.copyOf(output.array, output.length);
     if (json.length > MAX_REUSED_BYTE_COUNT) {
       output.array = new byte[0]; // Each table has an encoder.
       output.reset();
     }
     return json;
+  }
+
+  /** Returns whether a result of {@link #encodeRow} has an {@link OversizedValue}. */
+  public static boolean isOversized(byte[] document) {
+    return document[document.length - 1] == OVERSIZED_ROW_END;
   }
 
   /** Returns the JSON of a value in its text form. */
@@ -112,7 +131,9 @@ public final class JsonEncoder {
     encoder.output.write('{');
     for (Column column : columns) {
       if (column.initialValue() != null) {
-        encoder.writeMember(new Member(column), column.initialValue().getBytes(UTF_8));
+        Member member = new Member(column);
+        encoder.writeName(member);
+        encoder.writeValue(member, column.initialValue().getBytes(UTF_8));
       }
     }
     return encoder.getText() + "}";
@@ -140,12 +161,11 @@ public final class JsonEncoder {
   }
 
   /** The output starts with the brace of the member's object. */
-  private void writeMember(Member member, byte @Nullable [] value) {
+  private void writeName(Member member) {
     if (output.length > 1) {
       output.write(',');
     }
     writeBytes(member.prefix());
-    writeValue(member, value);
   }
 
   private void writeValue(Member member, byte @Nullable [] value) {

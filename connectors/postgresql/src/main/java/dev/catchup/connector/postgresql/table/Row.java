@@ -6,15 +6,25 @@ import static java.util.Objects.requireNonNull;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.connector.support.key.CompositeKeys;
+import dev.catchup.spi.OversizedValue;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The UTF-8 text form of each column of a {@link TableSchema}; null stands for SQL NULL. */
 public final class Row {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  /**
+   * Stands for any value above the limit of a row. No text has a zero byte, and it is long enough
+   * to count as a TOAST value.
+   */
+  private static final byte[] OVERSIZED_VALUE = new byte[4096];
 
   private final TableSchema schema;
   private final byte[] @Nullable [] values;
@@ -57,8 +67,47 @@ public final class Row {
   }
 
   public void setValue(int index, byte @Nullable [] value) {
-    values[index] = value == null ? null : RowForm.escapeBytes(value);
+    if (value != null && isDiscarded(index, value.length)) {
+      values[index] = OVERSIZED_VALUE;
+    } else {
+      values[index] = value == null ? null : RowForm.escapeBytes(value);
+    }
     omittedIndexes.clear(index);
+  }
+
+  /** Like {@link #setValue}, without a copy of a value that is discarded. */
+  public void copyValue(int index, ByteBuffer message, int length) {
+    byte[] value = OVERSIZED_VALUE;
+    if (!isDiscarded(index, length)) {
+      value = new byte[length];
+      message.get(message.position(), value);
+    }
+    setValue(index, value);
+  }
+
+  /** Returns the columns, largest first, without which the row is within its limit. */
+  BitSet findOversizedIndexes() {
+    BitSet indexes = new BitSet(0);
+    long byteCount = 0;
+    for (int index = 0; index < values.length; index++) {
+      byte[] value = values[index];
+      if (value != null && value.length > 0 && value[0] == 0) {
+        indexes.set(index);
+      } else {
+        byteCount += countBytes(index);
+      }
+    }
+    while (byteCount > OversizedValue.MAX_ROW_BYTE_COUNT) {
+      int largest =
+          IntStream.range(0, values.length)
+              .filter(index -> !indexes.get(index))
+              .boxed()
+              .max(Comparator.comparingInt(this::countBytes))
+              .orElseThrow();
+      indexes.set(largest);
+      byteCount -= countBytes(largest);
+    }
+    return indexes;
   }
 
   public void markOmitted(int index) {
@@ -84,8 +133,8 @@ public final class Row {
 
   public long countBytes() {
     long byteCount = 0;
-    for (byte[] value : values) {
-      byteCount += value == null ? 0 : value.length;
+    for (int index = 0; index < values.length; index++) {
+      byteCount += countBytes(index);
     }
     return byteCount;
   }
@@ -153,6 +202,16 @@ public final class Row {
       }
     }
     return true;
+  }
+
+  /** A table without a key names its rows by all their values. */
+  private boolean isDiscarded(int index, int length) {
+    return length > OversizedValue.MAX_ROW_BYTE_COUNT && !schema.keyIndexes().contains(index);
+  }
+
+  private int countBytes(int index) {
+    byte[] value = values[index];
+    return value == null ? 0 : value.length;
   }
 
   /** No value may change afterwards. */
