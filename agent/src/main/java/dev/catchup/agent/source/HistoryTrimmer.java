@@ -8,17 +8,17 @@ import dev.catchup.config.AuditConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.config.ViewConfig;
+import dev.catchup.core.source.ChunkPool;
 import dev.catchup.core.source.RequiredPositions;
 import dev.catchup.core.source.SourceShard;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.WeakHashMap;
-import dev.catchup.core.source.ChunkPool;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Supplier;
 
 /** Drops the history that no copy needs, and the oldest history near {@code history_max_size}. */

@@ -98,6 +98,21 @@ class HistoryTrimmerTest {
     }
   }
 
+  @Test
+  void releasesTheFilesOfDroppedHistory(@TempDir Path directory) {
+    ProjectionLayout layout =
+        ProjectionLayout.createLayout(List.of(Projection.WHOLE_DOCUMENT), 1, directory, () -> 1);
+    shard.run(state -> state.beginHistory(new SourceShard("history", 0, 1, layout.pool())));
+    appendEntries(0, 9);
+    assertThat(layout.historyFile().allocateExtent()).isEmpty();
+
+    try (HistoryTrimmer trimmer =
+        new HistoryTrimmer(List.of(shard), () -> layout, this::createAudit)) {
+      trimmer.start();
+      await().atMost(TIMEOUT).until(() -> layout.historyFile().allocateExtent().isPresent());
+    }
+  }
+
   /** A view that never reports on a table would keep that table's history until the size limit. */
   @Test
   void expectsNoReportOnTableThatViewLeavesOut() {
