@@ -121,10 +121,12 @@ final class GapCheckpoint {
         isReleased || (-header >= MIN_FORMAT_VERSION && -header <= FORMAT_VERSION),
         "format version",
         -header);
+    List<String> tables =
+        store.getShards().keySet().stream().map(ShardId::table).distinct().toList();
     for (long remaining = isReleased ? header : input.readCount(Long.BYTES);
         remaining > 0;
         remaining--) {
-      ShardId id = resolveShard(ShardId.readFrom(input));
+      ShardId id = resolveShard(ShardId.readFrom(input), tables);
       CopyShard shard = store.getShards().get(id);
       // The source may have dropped a table since.
       ShardGaps gaps = shard == null ? store.createGaps(id) : shard.getGaps();
@@ -142,13 +144,10 @@ final class GapCheckpoint {
   }
 
   /** The copy of one table keeps its gaps when the source starts to name that table. */
-  private ShardId resolveShard(ShardId saved) {
-    if (saved.hasNamedTable()) {
-      return saved;
-    }
-    List<String> tables =
-        store.getShards().keySet().stream().map(ShardId::table).distinct().toList();
-    return tables.size() == 1 ? new ShardId(tables.getFirst(), saved.number()) : saved;
+  private static ShardId resolveShard(ShardId saved, List<String> tables) {
+    return !saved.hasNamedTable() && tables.size() == 1
+        ? new ShardId(tables.getFirst(), saved.number())
+        : saved;
   }
 
   private void writeTables(CheckpointOutput output, Optional<CleanScrub> scrub) throws IOException {

@@ -17,13 +17,16 @@ public final class CheckpointOutput extends DataOutputStream {
 
   static final int BLOCK_BYTE_COUNT = 256 << 10;
 
+  private byte[] block = {};
+
   public CheckpointOutput(OutputStream stream) {
     super(stream);
   }
 
   /** Writes the bytes of {@code segment}, without its length. */
   public void writeSegment(MemorySegment segment) throws IOException {
-    byte[] block = new byte[Math.clamp(segment.byteSize(), 1, BLOCK_BYTE_COUNT)];
+    int blockLength = Math.clamp(segment.byteSize(), 1, BLOCK_BYTE_COUNT);
+    block = block.length < blockLength ? new byte[blockLength] : block;
     for (long offset = 0; offset < segment.byteSize(); offset += block.length) {
       int length = (int) Math.min(block.length, segment.byteSize() - offset);
       MemorySegment.copy(segment, JAVA_BYTE, offset, block, 0, length);
