@@ -1,5 +1,7 @@
 package dev.catchup.agent.copy;
 
+import com.google.common.collect.Comparators;
+import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.checkpoint.CheckpointFile;
 import dev.catchup.agent.copy.audit.CopyShard;
 import dev.catchup.agent.copy.feed.CopyFeed;
@@ -36,6 +38,12 @@ final class IndexCheckpoint implements CopyBatch.Consumer {
   /** Only in a joined view: a change, and then the cells of its row. */
   private static final int CELL_CHANGE_TAG = 5;
 
+  /** About the size of one record in the file. */
+  private static final int BYTES_PER_RECORD = 48;
+
+  /** Fewer changes take a restart only seconds. */
+  private static final long MIN_EARLY_CHANGE_COUNT = 1 << 20;
+
   private final CheckpointFile file;
   private final StoreLoop loop;
   private final IndexingSink sink;
@@ -45,6 +53,7 @@ final class IndexCheckpoint implements CopyBatch.Consumer {
 
   private Map<ShardId, CopyShard> shards;
   private boolean isReaderResumable = true;
+  private long savedChangeCount;
 
   IndexCheckpoint(CheckpointFile file, StoreLoop loop, Map<ShardId, CopyShard> shards) {
     this.file = file;
@@ -78,6 +87,7 @@ final class IndexCheckpoint implements CopyBatch.Consumer {
                   feed.resumeReader(input);
                 });
     sink.finishRestore(isLoaded, cleanShards);
+    savedChangeCount = sink.getChangeCount();
   }
 
   @Override
@@ -108,7 +118,7 @@ final class IndexCheckpoint implements CopyBatch.Consumer {
 
   /** Writes for about {@code timeout} if a checkpoint is open or due. Must follow a whole read. */
   void continueWriting(CopyFeed feed, Duration interval, Duration timeout) {
-    if (!writtenShards.isEmpty() || file.isDue(sink.getChangeCount(), interval)) {
+    if (!writtenShards.isEmpty() || file.isDue(sink.getChangeCount(), limitInterval(interval))) {
       writeShards(feed, timeout);
     }
   }
@@ -138,6 +148,14 @@ final class IndexCheckpoint implements CopyBatch.Consumer {
 
   void close() {
     file.close();
+  }
+
+  /** A restart may read each change since the checkpoint, so those do not outgrow the indexes. */
+  private Duration limitInterval(Duration interval) {
+    long maxChangeCount = Math.max(MIN_EARLY_CHANGE_COUNT, file.getByteCount() / BYTES_PER_RECORD);
+    return sink.getChangeCount() - savedChangeCount < maxChangeCount
+        ? interval
+        : Comparators.min(interval, CheckpointDirectory.computeWriteDuration(file.getByteCount()));
   }
 
   private void readIndexes(CheckpointInput input) throws IOException {
@@ -188,7 +206,8 @@ final class IndexCheckpoint implements CopyBatch.Consumer {
     isReaderResumable = file.getAppendedByteCount() > emptyByteCount;
     if (isReaderResumable) {
       writtenShards.clear();
-      file.startCommit(sink.getChangeCount());
+      savedChangeCount = sink.getChangeCount();
+      file.startCommit(savedChangeCount);
     } else {
       discardWritten();
       file.close();

@@ -1,6 +1,7 @@
 package dev.catchup.agent.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.catchup.agent.checkpoint.CheckpointDirectory;
 import dev.catchup.agent.checkpoint.CheckpointFile;
@@ -55,6 +56,31 @@ class IndexCheckpointTest {
     assertThat(restoreShards(restored)).isTrue();
 
     assertThat(listStates(restored)).isEqualTo(listStates(original));
+  }
+
+  @Test
+  void writesBeforeItsIntervalOnceTheChangesOutnumberTheRecords() throws IOException {
+    writeCheckpointDuringChanges(300);
+    Map<Integer, CopyShard> shards = createShards();
+    CheckpointFile file = new CheckpointDirectory(directory).openFile("copy", "");
+    IndexCheckpoint checkpoint =
+        new IndexCheckpoint(file, new StoreLoop(Runnable::run), ShardId.indexById(shards));
+    CopyFeed feed = TestShards.createFeed(new RandomReader(600_000), SHARD_COUNT);
+    checkpoint.resumeFeed(feed, Set.of());
+
+    checkpoint.readChanges(feed);
+    checkpoint.continueWriting(feed, Duration.ofDays(1), Duration.ZERO);
+    assertThat(file.getAppendedByteCount()).isZero();
+
+    checkpoint.readChanges(feed);
+    await()
+        .pollInSameThread()
+        .until(
+            () -> {
+              checkpoint.continueWriting(feed, Duration.ofDays(1), Duration.ZERO);
+              return file.getAppendedByteCount() > 0;
+            });
+    checkpoint.close();
   }
 
   @Test
