@@ -29,7 +29,28 @@ public final class CopyShard {
           Reason.REBUILDING,
           "the copy agent has loaded its checkpoint, and is scrubbing the store at scrub_max_rate");
 
-  private record Restoration(long nanos, boolean wasClean) {}
+  /**
+   * @param readNanos when the reader had read the changes since the checkpoint, which an earlier
+   *     pass need not cover; empty until then
+   */
+  private record Restoration(long nanos, OptionalLong readNanos, boolean wasClean) {
+    Restoration recordRead(boolean isRebuilding, long nowNanos) {
+      OptionalLong endNanos =
+          isRebuilding ? OptionalLong.empty() : OptionalLong.of(readNanos.orElse(nowNanos));
+      return new Restoration(nanos, endNanos, wasClean);
+    }
+
+    boolean isCoveredBy(OptionalLong passNanos) {
+      return passNanos.isPresent()
+          && readNanos.isPresent()
+          && passNanos.getAsLong() - readNanos.getAsLong() >= 0;
+    }
+
+    /** Returns whether a result without a gap may rest on that pass. */
+    boolean isFollowedBy(OptionalLong passNanos) {
+      return passNanos.isPresent() && (wasClean || passNanos.getAsLong() - nanos >= 0);
+    }
+  }
 
   private final ShardId id;
   private final CopySession session;
@@ -102,7 +123,8 @@ public final class CopyShard {
    */
   public void markRestored(boolean wasClean) {
     markChanged();
-    restoration = new Restoration(environment.readNanos(), wasClean);
+    long nowNanos = environment.readNanos();
+    restoration = new Restoration(nowNanos, OptionalLong.of(nowNanos), wasClean);
   }
 
   public void setWatermark(Watermark watermark) {
@@ -178,14 +200,14 @@ public final class CopyShard {
    * the scrub sees, or its repair, so no gap is confirmed or closed before the end of a new pass.
    */
   @Nullable Problem drainProblem(OptionalLong storageCheckedNanos) {
-    if (restoration != null
-        && storageCheckedNanos.isPresent()
-        && storageCheckedNanos.getAsLong() - restoration.nanos() >= 0) {
-      restoration = null;
+    if (restoration != null) {
+      boolean isRebuilding = readProblem != null && readProblem.reason() == Reason.REBUILDING;
+      Restoration updated = restoration.recordRead(isRebuilding, environment.readNanos());
+      restoration = updated.isCoveredBy(storageCheckedNanos) ? null : updated;
     }
     boolean needsScrub =
         restoration != null
-            && !(restoration.wasClean() && storageCheckedNanos.isPresent() && getTable().isEmpty());
+            && !(restoration.isFollowedBy(storageCheckedNanos) && getTable().isEmpty());
     Problem problem = needsScrub ? SCRUBBING : readProblem;
     readProblem = null;
     return problem;

@@ -27,6 +27,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +71,9 @@ final class BrokerLogReader
     this.hasher = hasher;
     decoders = new DecoderPool(hasher, Runtime.getRuntime().availableProcessors());
     leaders = log.cluster() == null ? null : new LeaderClient(log.cluster());
-    scrubber = new ScrubQueue(() -> SegmentScrub.planPass(replicas.values(), log.disk()));
+    scrubber =
+        new ScrubQueue(
+            () -> List.of(new ScrubPass(SegmentScrub.planPass(replicas.values(), log.disk()))));
     addShards(shards);
   }
 
@@ -167,10 +170,11 @@ final class BrokerLogReader
             ? Map.of()
             : leaders.fetchCommittedOffsets(
                 changedPartitions,
-                partition -> requireNonNull(replicasByPartition.get(partition)).readLastEpoch());
+                (partition, leaderEpoch) ->
+                    requireNonNull(replicasByPartition.get(partition)).findLastEpoch(leaderEpoch));
     Map<ShardId, IOException> failures =
         decoders.readReplicas(
-            replicas.values(),
+            sortByBacklog(),
             output,
             (replica, writer, mustYield) ->
                 replica.readChanges(
@@ -202,7 +206,12 @@ final class BrokerLogReader
           failures.containsKey(shard)
               ? "cannot read the replica: " + failures.get(shard)
               : findProblem(replica);
-      if (problem != null) {
+      if (replica.hasBacklog()) {
+        output
+            .getShard(shard)
+            .setProblem(
+                ShardProblem.rebuilding("the agent has yet to reach the end of the replica's log"));
+      } else if (problem != null) {
         output.getShard(shard).setProblem(ShardProblem.unavailable(problem));
       } else {
         stateConditions(replica, output);
@@ -210,11 +219,15 @@ final class BrokerLogReader
     }
   }
 
+  /** The broker's checkpoint is recent enough to tell the largest. */
+  private List<ReplicaFollower> sortByBacklog() {
+    return replicas.values().stream()
+        .sorted(Comparator.comparingLong(replica -> -replica.countUnreadOffsets(checkpoint)))
+        .toList();
+  }
+
   /** Returns why this read proves nothing about {@code replica}, or null. */
   private @Nullable String findProblem(ReplicaFollower replica) {
-    if (replica.hasBacklog()) {
-      return "the agent has yet to reach the end of the replica's log";
-    }
     if (replica.countIncompleteRecords() > 0) {
       return "%d records have a TOAST placeholder whose value the topic no longer holds; set REPLICA IDENTITY FULL on the table"
           .formatted(replica.countIncompleteRecords());
@@ -240,7 +253,10 @@ final class BrokerLogReader
     ShardId shard = replica.getShard();
     RetentionCheck.Start start =
         requireNonNull(retention.findStart(replica.getPartition(), replica.getStartOffset()));
-    output.getShard(shard).addCondition(new CopyCondition.FirstPosition(start.firstOffset()));
+    // A condition makes the agent visit the shard after each read, even if it is idle.
+    if (start.firstOffset() > 0) {
+      output.getShard(shard).addCondition(new CopyCondition.FirstPosition(start.firstOffset()));
+    }
     if (replica.getDamagedOffset() != LogCursor.NO_DAMAGE) {
       output.getShard(shard).addEvent(new CopyEvent.RowsUnreadable());
       output

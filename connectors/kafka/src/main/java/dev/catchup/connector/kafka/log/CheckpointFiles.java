@@ -17,10 +17,10 @@ final class CheckpointFiles {
   private CheckpointFiles() {}
 
   /** Returns the fields of each line that matches {@code entryPattern}; none without a file. */
-  static List<String[]> readEntries(Path file, String entryPattern) throws IOException {
+  static List<String[]> readEntries(Path file, Pattern entryPattern) throws IOException {
     List<String> lines;
     try {
-      lines = Files.readAllLines(file, ISO_8859_1);
+      lines = Files.readString(file, ISO_8859_1).lines().toList();
     } catch (NoSuchFileException _) {
       return List.of();
     }
@@ -28,7 +28,7 @@ final class CheckpointFiles {
       throw new IOException(file + " does not have format version 0");
     }
     return lines.stream()
-        .filter(Pattern.compile(entryPattern).asMatchPredicate())
+        .filter(entryPattern.asMatchPredicate())
         .map(line -> line.split(" "))
         .toList();
   }

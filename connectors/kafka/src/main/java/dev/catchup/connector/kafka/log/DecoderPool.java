@@ -6,18 +6,11 @@ import dev.catchup.spi.copy.CopyBatch;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ThreadFactory;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -35,8 +28,6 @@ final class DecoderPool {
 
   private static final int MAX_THREAD_COUNT = 8;
   private static final Duration YIELD_DELAY = Duration.ofMillis(700);
-  private static final ThreadFactory THREADS =
-      Thread.ofPlatform().name("log-decoder").daemon().factory();
 
   private final List<RowHasher> hashers;
 
@@ -45,43 +36,37 @@ final class DecoderPool {
     hashers = Stream.generate(hasher::createCopy).limit(threadCount).toList();
   }
 
-  /** Returns the failures by shard. No thread outlives the call, even after an exception. */
+  /** Returns the failures by shard. {@code replicas} begins with the largest backlogs. */
   Map<ShardId, IOException> readReplicas(
-      Collection<ReplicaFollower> replicas, CopyBatch output, ReplicaRead read)
+      List<ReplicaFollower> replicas, CopyBatch output, ReplicaRead read)
       throws InterruptedIOException {
     Queue<ReplicaFollower> queue = new ConcurrentLinkedQueue<>(replicas);
     Map<ShardId, IOException> failures = new ConcurrentHashMap<>();
+    long deadlineNanos = System.nanoTime() + YIELD_DELAY.toNanos();
     // The long reads share one delay, so that the other replicas have verdicts meanwhile.
     long longReadCount = replicas.stream().filter(ReplicaFollower::needsLongRead).count();
     long sliceNanos =
         YIELD_DELAY.toNanos() / Math.max(1, Math.ceilDiv(longReadCount, hashers.size()));
+    // One thread decodes a replica, so the largest backlogs would otherwise end long after the
+    // rest.
+    List<ReplicaFollower> largest = replicas.stream().limit(hashers.size() / 2).toList();
     Function<ReplicaFollower, BooleanSupplier> mustYield =
         replica -> {
           long yieldNanos =
               System.nanoTime() + (replica.needsLongRead() ? sliceNanos : YIELD_DELAY.toNanos());
-          return () -> replicas.size() > 1 && System.nanoTime() - yieldNanos > 0;
+          boolean isLargest = largest.contains(replica);
+          return () ->
+              replicas.size() > 1
+                  && System.nanoTime() - yieldNanos > 0
+                  && (queue.isEmpty() ? System.nanoTime() - deadlineNanos > 0 : !isLargest);
         };
-    List<Callable<Object>> tasks =
+    Workers.runTasks(
+        "log-decoder",
         hashers.stream()
             .limit(replicas.size())
             .map(hasher -> new RowWriter(hasher, output))
-            .map(
-                writer ->
-                    Executors.callable(() -> drainQueue(queue, read, writer, mustYield, failures)))
-            .toList();
-    try (ExecutorService executor = Executors.newThreadPerTaskExecutor(THREADS)) {
-      for (Future<Object> task : executor.invokeAll(tasks)) {
-        task.get();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while decoding the log");
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof Error error) {
-        throw error;
-      }
-      throw new IllegalStateException("decoding the log failed: " + e.getCause(), e);
-    }
+            .<Runnable>map(writer -> () -> drainQueue(queue, read, writer, mustYield, failures))
+            .toList());
     return failures;
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -16,6 +17,8 @@ record HighWatermarkCheckpoint(FileTime time, Map<TopicPartition, Long> offsets)
   static final HighWatermarkCheckpoint EMPTY =
       new HighWatermarkCheckpoint(CheckpointFiles.NO_TIME, Map.of());
 
+  private static final Pattern ENTRY = Pattern.compile("\\S+ \\d{1,9} \\d{1,18}");
+
   HighWatermarkCheckpoint readIfChanged(Path logDirectory) throws IOException {
     Path file = logDirectory.resolve("replication-offset-checkpoint");
     FileTime newTime = CheckpointFiles.getModificationTime(file);
@@ -23,7 +26,7 @@ record HighWatermarkCheckpoint(FileTime time, Map<TopicPartition, Long> offsets)
       return this;
     }
     Map<TopicPartition, Long> newOffsets = new HashMap<>();
-    for (String[] fields : CheckpointFiles.readEntries(file, "\\S+ \\d{1,9} \\d{1,18}")) {
+    for (String[] fields : CheckpointFiles.readEntries(file, ENTRY)) {
       newOffsets.put(
           new TopicPartition(fields[0], Integer.parseInt(fields[1])), Long.parseLong(fields[2]));
     }

@@ -22,7 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.ToIntFunction;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
@@ -77,10 +77,11 @@ final class LeaderClient implements AutoCloseable {
    * Returns an offset below which each replica has only committed records, and all that it held and
    * that were committed when this call began.
    *
-   * @param replicaEpochs returns the last leader epoch in the log of a partition's replica
+   * @param replicaEpochs returns the last leader epoch in the log of a partition's replica, given
+   *     that of its leader
    */
   Map<TopicPartition, Long> fetchCommittedOffsets(
-      Collection<TopicPartition> partitions, ToIntFunction<TopicPartition> replicaEpochs)
+      Collection<TopicPartition> partitions, ToIntBiFunction<TopicPartition, Integer> replicaEpochs)
       throws InterruptedIOException {
     if (partitions.isEmpty()) {
       return Map.of();
@@ -93,8 +94,9 @@ final class LeaderClient implements AutoCloseable {
         listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latest()));
     heads.forEach(
         (partition, head) -> {
-          int epoch = replicaEpochs.applyAsInt(partition);
-          if (epoch >= head.leaderEpoch().orElse(Integer.MAX_VALUE)) {
+          int leaderEpoch = head.leaderEpoch().orElse(Integer.MAX_VALUE);
+          int epoch = replicaEpochs.applyAsInt(partition, leaderEpoch);
+          if (epoch >= leaderEpoch) {
             offsets.put(partition, head.offset());
           } else if (epoch != LeaderHead.NO_EPOCH) {
             formerEpochs.put(partition, epoch);

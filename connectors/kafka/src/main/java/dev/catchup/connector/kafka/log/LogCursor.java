@@ -2,6 +2,7 @@ package dev.catchup.connector.kafka.log;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.connector.kafka.client.LeaderHead;
 import dev.catchup.connector.kafka.log.SegmentFiles.Version;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.zip.CRC32C;
+import org.apache.kafka.common.record.internal.Records;
 import org.jspecify.annotations.Nullable;
 
 /** A position in the segment files of a partition, and checksums of the bytes before it. */
@@ -127,6 +129,13 @@ final class LogCursor {
 
   long getNextOffset() {
     return nextOffset;
+  }
+
+  /** Returns the leader epoch of the last batch, which each read finds unchanged or fails. */
+  int getLastEpoch() {
+    return lastBatchPosition < 0 || damagedOffset != NO_DAMAGE
+        ? LeaderHead.NO_EPOCH
+        : lastBatchIdentity.getInt(Records.LOG_OVERHEAD);
   }
 
   /** Returns the offset of the first damage that the cursor has passed, or {@link #NO_DAMAGE}. */

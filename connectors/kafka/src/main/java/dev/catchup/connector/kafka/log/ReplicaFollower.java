@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class ReplicaFollower {
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
   private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final Pattern EPOCH_ENTRY = Pattern.compile("\\d{1,9} \\d{1,18}");
 
   private final ShardId shard;
   private final TopicPartition partition;
@@ -51,6 +53,10 @@ final class ReplicaFollower {
 
   private RowTables tables = new RowTables(true);
   private boolean hasChanged;
+  private boolean isResumed;
+
+  /** The leader epoch on which the present read's proof of commitment rests. */
+  private int provenEpoch = LeaderHead.NO_EPOCH;
 
   /** The time of the first checkpoint that exceeded the readable end of the log. */
   private @Nullable FileTime shortfallTime;
@@ -73,6 +79,7 @@ final class ReplicaFollower {
       CommittedLog restored = new CommittedLog(storage);
       restored.readCheckpoint(input);
       log = restored;
+      isResumed = true;
     }
   }
 
@@ -119,9 +126,18 @@ final class ReplicaFollower {
     return current == null ? LogCursor.NO_DAMAGE : current.getCursor().getDamagedOffset();
   }
 
-  /** Returns whether the next read begins at the start of the log, or continues a long one. */
+  /**
+   * Returns whether the next read begins at the start of the log or at a checkpoint, or continues a
+   * long one.
+   */
   boolean needsLongRead() {
-    return log == null || hasBacklog();
+    return log == null || isResumed || hasBacklog();
+  }
+
+  long countUnreadOffsets(HighWatermarkCheckpoint checkpoint) {
+    CommittedLog current = log;
+    long readOffset = current == null ? 0 : current.getCursor().getNextOffset();
+    return Math.max(0, checkpoint.offsets().getOrDefault(partition, 0L) - readOffset);
   }
 
   /** Returns whether the last read left committed records for the next one. */
@@ -133,6 +149,7 @@ final class ReplicaFollower {
   /** Returns whether the next {@link #readChanges} has files to read, and so needs a head. */
   boolean detectChange() {
     CommittedLog current = log;
+    provenEpoch = LeaderHead.NO_EPOCH;
     if (current != null && current.isOutdated()) {
       log = null;
       current = null;
@@ -147,10 +164,15 @@ final class ReplicaFollower {
     return hasChanged && (current == null || !current.getCursor().isAtEnd());
   }
 
-  /** Returns the last leader epoch in the replica's log, or {@link LeaderHead#NO_EPOCH}. */
-  int readLastEpoch() {
-    List<String[]> epochs = readEpochs();
-    return epochs.isEmpty() ? LeaderHead.NO_EPOCH : Integer.parseInt(epochs.getLast()[0]);
+  /**
+   * Returns the last leader epoch in the replica's log, or {@link LeaderHead#NO_EPOCH}. It reads no
+   * file if the last batch that was decoded is of {@code leaderEpoch}.
+   */
+  int findLastEpoch(int leaderEpoch) {
+    CommittedLog current = log;
+    boolean hasEntered = current != null && current.getCursor().getLastEpoch() == leaderEpoch;
+    provenEpoch = hasEntered ? leaderEpoch : readLastEpoch();
+    return provenEpoch;
   }
 
   /** Returns the log start offset that the broker has recorded, or {@link Long#MAX_VALUE}. */
@@ -168,6 +190,7 @@ final class ReplicaFollower {
       RowWriter writer,
       BooleanSupplier mustYield)
       throws IOException {
+    isResumed = false;
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         readLog(checkpoint, committedOffset, writer, mustYield);
@@ -175,7 +198,11 @@ final class ReplicaFollower {
       } catch (IOException e) {
         log = null;
         boolean isConflict = e instanceof LogReplacedException || e instanceof NoSuchFileException;
-        if (!isConflict || attemptCount == MAX_ATTEMPT_COUNT || !Files.isDirectory(directory)) {
+        // committedOffset does not hold for a replacement from an earlier epoch.
+        if (!isConflict
+            || attemptCount == MAX_ATTEMPT_COUNT
+            || !Files.isDirectory(directory)
+            || readLastEpoch() < provenEpoch) {
           throw e;
         }
         LockSupport.parkNanos(RETRY_DELAY.multipliedBy(attemptCount - 1).toNanos());
@@ -194,11 +221,15 @@ final class ReplicaFollower {
     return new LogSearch(storage, format, current == null ? 0 : current.getEndOffset());
   }
 
+  private int readLastEpoch() {
+    List<String[]> epochs = readEpochs();
+    return epochs.isEmpty() ? LeaderHead.NO_EPOCH : Integer.parseInt(epochs.getLast()[0]);
+  }
+
   /** Returns each leader epoch with its first offset. An unreadable file proves nothing. */
   private List<String[]> readEpochs() {
     try {
-      return CheckpointFiles.readEntries(
-          directory.resolve("leader-epoch-checkpoint"), "\\d{1,9} \\d{1,18}");
+      return CheckpointFiles.readEntries(directory.resolve("leader-epoch-checkpoint"), EPOCH_ENTRY);
     } catch (IOException _) {
       return List.of();
     }

@@ -1,7 +1,6 @@
 package dev.catchup.connector.kafka.log;
 
 import dev.catchup.connector.support.file.FileScan;
-import dev.catchup.connector.support.file.ScrubQueue;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,7 +14,7 @@ import java.util.zip.CRC32C;
  * and on disk. Any difference, be it damage, repair or compaction, makes the reader scan that
  * partition again.
  */
-final class SegmentScrub implements ScrubQueue.Task {
+final class SegmentScrub {
   private final CommittedLog log;
   private final SegmentChecksum segment;
   private final FileScan scan;
@@ -44,13 +43,11 @@ final class SegmentScrub implements ScrubQueue.Task {
         .toList();
   }
 
-  @Override
-  public long getByteCount() {
+  long getByteCount() {
     return segment.byteCount();
   }
 
-  @Override
-  public long verifyBytes(long maxByteCount) {
+  long verifyBytes(long maxByteCount) {
     if (log.isOutdated()) {
       return 0;
     }
@@ -74,8 +71,7 @@ final class SegmentScrub implements ScrubQueue.Task {
     }
   }
 
-  @Override
-  public boolean isComplete() {
+  boolean isComplete() {
     return isAbsent || log.isOutdated() || scan.isComplete();
   }
 }

@@ -3,6 +3,7 @@ package dev.catchup.connector.kafka.log;
 import static dev.catchup.connector.kafka.LogDirectory.createDocument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.contract.copy.CopyRecorder;
 import dev.catchup.connector.kafka.LogDirectory;
@@ -15,10 +16,13 @@ import dev.catchup.spi.ShardId;
 import dev.catchup.spi.copy.CopyBatch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -71,6 +75,37 @@ class DecoderPoolTest {
     assertThat(replica.hasBacklog()).isFalse();
     assertThat(sink.getWatermark(0)).isEqualTo(recordCount - 1);
     assertThat(sink.getRowCallCount()).isEqualTo(recordCount);
+  }
+
+  /** The second thread stays in its replica, so that the third one waits in the queue. */
+  @Test
+  void continuesTheLargestBacklogWhileOtherReplicasWait(@TempDir Path directory)
+      throws IOException {
+    BrokerLog log = (BrokerLog) new LogDirectory(directory).configureCopy();
+    List<ReplicaFollower> replicas = new ArrayList<>();
+    for (int shard = 0; shard < 3; shard++) {
+      replicas.add(new ReplicaFollower(log, ShardId.of(shard), null));
+    }
+    CompletableFuture<BooleanSupplier> largestMustYield = new CompletableFuture<>();
+    CompletableFuture<Boolean> hasLargestYielded = new CompletableFuture<>();
+
+    new DecoderPool(Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1), 4)
+        .readReplicas(
+            replicas,
+            new CopyBatch(ShardId.ofNumbers(List.of(0, 1, 2)), new CopyRecorder()),
+            (replica, _, mustYield) -> {
+              if (replica.getShard().number() == 0) {
+                largestMustYield.complete(mustYield);
+                hasLargestYielded.join();
+              } else if (replica.getShard().number() == 1) {
+                BooleanSupplier largest = largestMustYield.join();
+                await().pollDelay(Duration.ofSeconds(1)).until(mustYield::getAsBoolean);
+                hasLargestYielded.complete(largest.getAsBoolean());
+              }
+            });
+
+    assertThat(hasLargestYielded).isCompletedWithValue(false);
+    assertThat(largestMustYield.join().getAsBoolean()).isTrue();
   }
 
   @Test
