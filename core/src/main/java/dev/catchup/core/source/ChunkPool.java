@@ -54,8 +54,10 @@ public final class ChunkPool {
 
   /** Returns the surplus extents to the supplier, which may block on its disk. */
   public void releaseSurplusExtents() {
-    for (Optional<Extent> extent; (extent = removeSurplusExtent()).isPresent(); ) {
+    Optional<Extent> extent = removeSurplusExtent();
+    while (extent.isPresent()) {
       supplier.releaseExtent(extent.get().memory());
+      extent = removeSurplusExtent();
     }
   }
 

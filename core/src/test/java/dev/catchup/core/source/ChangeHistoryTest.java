@@ -62,7 +62,7 @@ class ChangeHistoryTest {
     int entryCount = 10 * 8 * extentChunkCount;
     for (long position = 1; position <= entryCount; position++) {
       flooded.appendEntry(position, key, new byte[1], new long[] {position}, position);
-      if (position % (8 * extentChunkCount) == 0) {
+      if (position % (8L * extentChunkCount) == 0) {
         slowShards.add(new SourceShard("history", 0, 1, pool));
         slowShards.getLast().appendEntry(1, key, new byte[1], new long[] {slowShards.size()}, 1);
       }
