@@ -22,6 +22,8 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,21 +60,7 @@ final class RecordingClientsTest {
             200,
             "{\"findings\": [{\"view\": \"search\", \"shard\": 1, " + FINDING_MEMBERS + "}]}");
     monitor.start();
-    List<URI> urls = List.of(URI.create("http://127.0.0.1:" + monitor.getAddress().getPort()));
-    RunSpec spec =
-        new RunSpec(
-            directory,
-            directory,
-            "unused",
-            "unused",
-            2,
-            null,
-            List.of(new RunSpec.View("search", true)),
-            urls,
-            List.of(),
-            3,
-            2,
-            50);
+    RunSpec spec = createSpec(monitor, 50);
 
     try (RecordingClients clients =
         RecordingClients.start(spec, new WallClockOrigin(0, 0), MonitorAccess.PLAINTEXT)) {
@@ -101,6 +89,56 @@ final class RecordingClientsTest {
     assertThat(replies.listings()).extracting(Listing::findings).containsOnly(findings);
     assertThat(replies.failures()).isNotEmpty();
     assertThat(recording.readReplies(0).omissions()).hasSameSizeAs(replies.samples());
+  }
+
+  /** The client's own limit on requests in flight must not count against a slow monitor. */
+  @Test
+  void recordsNoFailureBeforeTheTimeoutOfAMonitorThatOnlyDelays() throws IOException {
+    int heldCount = 300;
+    CountDownLatch arrivals = new CountDownLatch(heldCount);
+    HttpServer monitor =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 4096);
+    monitor.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    serveBody(monitor, "/api/v1/status", 200, "{\"verdicts\": []}");
+    serveBody(monitor, "/api/v1/findings", 200, "{\"findings\": []}");
+    monitor.createContext(
+        "/api/v1/status/search/",
+        exchange -> {
+          arrivals.countDown();
+          try (exchange) {
+            await().until(() -> arrivals.getCount() == 0);
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(VERDICT.getBytes(UTF_8));
+          }
+        });
+    monitor.start();
+
+    try (RecordingClients _ =
+        RecordingClients.start(
+            createSpec(monitor, 300), new WallClockOrigin(0, 0), MonitorAccess.PLAINTEXT)) {
+      await().until(() -> arrivals.getCount() == 0);
+    } finally {
+      monitor.stop(0);
+    }
+
+    assertThat(new Recording(directory).readReplies(1).failures())
+        .allMatch(exchange -> exchange.replyTime() - exchange.sendTime() >= 5 * SECOND);
+  }
+
+  private RunSpec createSpec(HttpServer monitor, int queriesPerSecond) {
+    return new RunSpec(
+        directory,
+        directory,
+        "unused",
+        "unused",
+        2,
+        null,
+        List.of(new RunSpec.View("search", true)),
+        List.of(URI.create("http://127.0.0.1:" + monitor.getAddress().getPort())),
+        List.of(),
+        3,
+        2,
+        queriesPerSecond);
   }
 
   /** Returns the number of requests served so far. */

@@ -4,23 +4,17 @@ import dev.catchup.testbed.checker.RunSpec;
 import dev.catchup.testbed.common.MonitorAccess;
 import dev.catchup.testbed.common.events.MonotonicClock;
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
@@ -34,26 +28,27 @@ public final class RecordingClients implements AutoCloseable {
   private static final Duration FINDINGS_INTERVAL = Duration.ofMillis(200);
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-  private static final int MAX_QUERIES_IN_FLIGHT_PER_MONITOR = 256;
+
+  /** A further query waits for one of them, and that time counts towards its timeout. */
+  static final int MAX_QUERIES_IN_FLIGHT_PER_MONITOR = 1024;
 
   private final RunSpec spec;
   private final ReplyParser parser;
   private final RecordingWriter writer;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final MonitorAccess access;
-  private final HttpClient httpClient;
+  private final ExecutorService pollers =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("recorder").daemon().factory());
+  private final MonitorConnections connections;
   private final Map<Integer, Semaphore> queryPermits = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable String> firstError = new AtomicReference<>();
   private volatile boolean isStopping;
 
   /** {@code body} is null unless the monitor answered with status 200. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared or shared; a copy would cost 8 MB.
-  private record Reply(Exchange exchange, byte @Nullable [] body) {}
+  private record Reply(Exchange exchange, @Nullable InputStream body) {}
 
   private RecordingClients(RunSpec spec, WallClockOrigin origin, MonitorAccess access)
       throws IOException {
-    this.access = access;
-    httpClient = access.createClient();
+    connections = new MonitorConnections(access, REQUEST_TIMEOUT);
     this.spec = spec;
     parser = new ReplyParser(spec, origin);
     writer = new RecordingWriter(spec.directory());
@@ -80,8 +75,9 @@ public final class RecordingClients implements AutoCloseable {
   @Override
   public void close() throws IOException {
     isStopping = true;
+    pollers.close();
     executor.close();
-    httpClient.shutdownNow();
+    connections.close();
     writer.close();
   }
 
@@ -90,7 +86,7 @@ public final class RecordingClients implements AutoCloseable {
     int monitorCount = spec.monitorUrls().size();
     for (int index = 0; index < monitorCount; index++) {
       int monitor = index;
-      executor.execute(
+      pollers.execute(
           () -> {
             long dueTime = MonotonicClock.getNanos() + intervalNanos * monitor / monitorCount;
             while (!isStopping) {
@@ -118,7 +114,7 @@ public final class RecordingClients implements AutoCloseable {
   }
 
   private void pollStatus(int monitor) {
-    Reply reply = sendRequest(monitor, "/api/v1/status");
+    Reply reply = sendRequest(monitor, "/api/v1/status", computeDeadline());
     if (reply.body() == null) {
       writer.addFailure(reply.exchange(), 0, spec.countViewShards());
     } else {
@@ -127,7 +123,7 @@ public final class RecordingClients implements AutoCloseable {
   }
 
   private void pollFindings(int monitor) {
-    Reply reply = sendRequest(monitor, "/api/v1/findings?state=open");
+    Reply reply = sendRequest(monitor, "/api/v1/findings?state=open", computeDeadline());
     if (reply.body() != null) {
       writer.addFindings(reply.exchange(), parser.parseFindings(reply.body()));
     }
@@ -136,25 +132,24 @@ public final class RecordingClients implements AutoCloseable {
   /** Queries are open loop: a slow reply does not delay the next request. */
   private void startQuery(int monitor) {
     int viewShard = ThreadLocalRandom.current().nextInt(spec.countViewShards());
-    Semaphore permits =
-        queryPermits.computeIfAbsent(
-            monitor, _ -> new Semaphore(MAX_QUERIES_IN_FLIGHT_PER_MONITOR));
-    if (!permits.tryAcquire()) {
-      long now = MonotonicClock.getNanos();
-      writer.addFailure(new Exchange(monitor, now, now), viewShard, 1);
-      return;
-    }
+    long deadline = computeDeadline();
     executor.execute(
-        () -> {
-          runRecordingErrors(_ -> queryVerdict(monitor, viewShard), monitor);
-          permits.release();
-        });
+        () -> runRecordingErrors(_ -> queryVerdict(monitor, viewShard, deadline), monitor));
   }
 
-  private void queryVerdict(int monitor, int viewShard) {
+  private void queryVerdict(int monitor, int viewShard, long deadline) {
+    Semaphore permits =
+        queryPermits.computeIfAbsent(
+            monitor, _ -> new Semaphore(MAX_QUERIES_IN_FLIGHT_PER_MONITOR, /* fair= */ true));
     String view = spec.views().get(viewShard / spec.shardCount()).name();
-    Reply reply =
-        sendRequest(monitor, "/api/v1/status/" + view + "/" + viewShard % spec.shardCount());
+    Reply reply;
+    permits.acquireUninterruptibly();
+    try {
+      String path = "/api/v1/status/" + view + "/" + viewShard % spec.shardCount();
+      reply = sendRequest(monitor, path, deadline);
+    } finally {
+      permits.release();
+    }
     if (reply.body() == null) {
       writer.addFailure(reply.exchange(), viewShard, 1);
     } else {
@@ -164,22 +159,23 @@ public final class RecordingClients implements AutoCloseable {
     }
   }
 
-  private Reply sendRequest(int monitor, String path) {
-    HttpRequest request =
-        access.createRequest(spec.monitorUrls().get(monitor).resolve(path)).build();
+  private static long computeDeadline() {
+    return MonotonicClock.getNanos() + REQUEST_TIMEOUT.toNanos();
+  }
+
+  /** A failure spans the whole wait, which may have begun before the request was sent. */
+  private Reply sendRequest(int monitor, String path, long deadline) {
     long sendTime = MonotonicClock.getNanos();
-    // The request's own timeout would not cover a monitor that is paused in the middle of a body.
-    Future<HttpResponse<byte[]>> future =
-        httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
-    byte[] body = null;
-    try {
-      HttpResponse<byte[]> response = future.get(REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-      body = response.statusCode() == 200 ? response.body() : null;
-    } catch (ExecutionException | TimeoutException e) {
-      future.cancel(true);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    return new Reply(new Exchange(monitor, sendTime, MonotonicClock.getNanos()), body);
+    InputStream body =
+        sendTime < deadline
+            ? connections.fetchBody(spec.monitorUrls().get(monitor).resolve(path), deadline)
+            : null;
+    long replyTime = MonotonicClock.getNanos();
+    return body != null
+        ? new Reply(new Exchange(monitor, sendTime, replyTime), body)
+        : new Reply(
+            new Exchange(
+                monitor, deadline - REQUEST_TIMEOUT.toNanos(), Math.min(replyTime, deadline)),
+            null);
   }
 }

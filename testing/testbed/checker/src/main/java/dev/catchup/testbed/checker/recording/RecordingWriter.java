@@ -11,10 +11,12 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -22,10 +24,13 @@ import tools.jackson.databind.json.JsonMapper;
 public final class RecordingWriter implements Closeable {
   private final Path directory;
   private final OutputStream rows;
-  private final Map<Verdict.Outcome, Integer> outcomeIds = new LinkedHashMap<>();
+  private final Map<Verdict.Outcome, Integer> outcomeIds = new ConcurrentHashMap<>();
+  private final AtomicInteger lastOutcomeId = new AtomicInteger();
   private final List<StatusReply> statusReplies = new ArrayList<>();
-  private final List<FindingsReply> findingsReplies = new ArrayList<>();
-  private final Map<Integer, Map<Integer, List<Finding>>> lastFindingsByMonitor = new HashMap<>();
+  private final List<FindingsReply> findingsReplies =
+      Collections.synchronizedList(new ArrayList<>());
+  private final Map<Integer, Map<Integer, List<Finding>>> lastFindingsByMonitor =
+      new ConcurrentHashMap<>();
   private long nextRowOffset;
 
   public RecordingWriter(Path directory) throws IOException {
@@ -36,23 +41,29 @@ public final class RecordingWriter implements Closeable {
   }
 
   /** Adds the verdicts of consecutive view-shards; null stands for one that the reply omitted. */
-  public synchronized void addVerdicts(
-      Exchange exchange, int firstViewShard, List<@Nullable Verdict> verdicts) {
+  public void addVerdicts(Exchange exchange, int firstViewShard, List<@Nullable Verdict> verdicts) {
     byte[] bytes = new byte[verdicts.size() * Verdict.ENCODED_BYTES];
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     for (int index = 0; index < verdicts.size(); index++) {
       Verdict verdict = verdicts.get(index);
       if (verdict != null) {
-        int outcomeId = outcomeIds.computeIfAbsent(verdict.outcome(), _ -> outcomeIds.size() + 1);
+        int outcomeId =
+            outcomeIds.computeIfAbsent(verdict.outcome(), _ -> lastOutcomeId.incrementAndGet());
         verdict.encode(buffer.position(index * Verdict.ENCODED_BYTES), outcomeId);
       }
     }
+    writeRows(exchange, firstViewShard, bytes);
+  }
+
+  private synchronized void writeRows(Exchange exchange, int firstViewShard, byte[] bytes) {
     try {
       rows.write(bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    statusReplies.add(new StatusReply(exchange, firstViewShard, verdicts.size(), nextRowOffset));
+    statusReplies.add(
+        new StatusReply(
+            exchange, firstViewShard, bytes.length / Verdict.ENCODED_BYTES, nextRowOffset));
     nextRowOffset += bytes.length;
   }
 
@@ -61,8 +72,8 @@ public final class RecordingWriter implements Closeable {
     statusReplies.add(new StatusReply(exchange, firstViewShard, viewShardCount, ReplyIndex.FAILED));
   }
 
-  /** Adds a complete list of open findings, by view-shard. */
-  public synchronized void addFindings(Exchange exchange, Map<Integer, List<Finding>> findings) {
+  /** Adds a complete list of open findings, by view-shard. Those of one monitor come in turn. */
+  public void addFindings(Exchange exchange, Map<Integer, List<Finding>> findings) {
     Map<Integer, List<Finding>> previous =
         lastFindingsByMonitor.getOrDefault(exchange.monitor(), Map.of());
     Map<Integer, List<Finding>> changes = new HashMap<>(findings);
@@ -78,9 +89,14 @@ public final class RecordingWriter implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     rows.close();
+    List<Verdict.Outcome> outcomes =
+        outcomeIds.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .toList();
     JsonMapper.shared()
         .writeValue(
             directory.resolve(ReplyIndex.FILE_NAME),
-            new ReplyIndex(statusReplies, findingsReplies, List.copyOf(outcomeIds.keySet())));
+            new ReplyIndex(statusReplies, findingsReplies, outcomes));
   }
 }

@@ -3,6 +3,7 @@ package dev.catchup.testbed.checker.recording;
 import static java.util.Objects.requireNonNull;
 
 import dev.catchup.testbed.checker.RunSpec;
+import java.io.InputStream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -71,7 +72,7 @@ final class ReplyParser {
   }
 
   /** Returns one element per view-shard of the run; null if the reply omitted it. */
-  List<@Nullable Verdict> parseStatus(byte[] body) {
+  List<@Nullable Verdict> parseStatus(InputStream body) {
     List<@Nullable Verdict> verdicts =
         new ArrayList<>(Collections.<@Nullable Verdict>nCopies(spec.countViewShards(), null));
     for (VerdictJson json : MAPPER.readValue(body, StatusJson.class).verdicts()) {
@@ -80,11 +81,11 @@ final class ReplyParser {
     return verdicts;
   }
 
-  Verdict parseVerdict(byte[] body) {
+  Verdict parseVerdict(InputStream body) {
     return convertVerdict(MAPPER.readValue(body, VerdictJson.class));
   }
 
-  Map<Integer, List<Finding>> parseFindings(byte[] body) {
+  Map<Integer, List<Finding>> parseFindings(InputStream body) {
     Map<Integer, List<Finding>> findings = new HashMap<>();
     for (FindingJson json : MAPPER.readValue(body, FindingsJson.class).findings()) {
       int viewShard =
