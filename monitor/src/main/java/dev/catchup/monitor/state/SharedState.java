@@ -36,7 +36,7 @@ import java.util.function.Function;
 
 /** Guards the {@link MonitorState} for the threads of one monitor, and applies the log to it. */
 public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.RecoveryTarget {
-  private static final int SLICE_SIZE = 256;
+  private static final int SLICE_SIZE = 1024;
 
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
   private final MonitorState state;

@@ -4,17 +4,48 @@ import dev.catchup.core.finding.Annotation;
 import dev.catchup.core.finding.ClosedFinding;
 import dev.catchup.core.finding.Finding;
 import dev.catchup.core.report.Cause;
+import dev.catchup.core.report.GapGroup;
 import dev.catchup.monitor.http.support.Json;
+import dev.catchup.monitor.http.support.JsonFragment;
+import dev.catchup.monitor.http.support.JsonFragment.Name;
 import dev.catchup.monitor.operator.FindingEntry;
 import dev.catchup.monitor.operator.KeyExporter;
 import dev.catchup.protocol.JoinCodec;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** Writes the properties of a finding outside a verdict, and of its keys. */
+/** Writes the properties of findings, of gaps and of their keys. */
 public final class FindingJson {
   /** A finding counts as growing for this long after its record count rose. */
   private static final long GROWTH_WINDOW_MILLIS = 60_000;
+
+  private static final Name ID = new Name("id");
+  private static final Name KIND = new Name("kind");
+  private static final Name FROM_POSITION = new Name("from_position");
+  private static final Name TO_POSITION = new Name("to_position");
+  private static final Name RECORD_COUNT = new Name("record_count");
+  private static final Name FIRST_KEY = new Name("first_key");
+  private static final Name FOUND_POSITION = new Name("found_position");
+  private static final Name HISTORY_ID = new Name("history_id");
+  private static final Name FIRST_SEEN = new Name("first_seen");
+  private static final Name AGE_SECONDS = new Name("age_seconds");
+  private static final Name CAUSE = new Name("cause");
+  private static final Name TABLE = new Name("table");
+  private static final Name KEY = new Name("key");
+  private static final Name CHANGE = new Name("change");
+  private static final Name STATE = new Name("state");
+  private static final Name RESOLUTION = new Name("resolution");
+  private static final Name CLOSED_AT = new Name("closed_at");
+  private static final Name GREW_AT = new Name("grew_at");
+  private static final Name GROWING = new Name("growing");
+  private static final Name CONFIRMED_BY_TIMEOUT = new Name("confirmed_by_timeout");
+  private static final Name ACKNOWLEDGEMENT = new Name("acknowledgement");
+  private static final Name NOTE = new Name("note");
+  private static final Name NOTES = new Name("notes");
+  private static final Name TIME = new Name("time");
+  private static final Name AUTHOR = new Name("author");
+  private static final Name TEXT = new Name("text");
 
   private FindingJson() {}
 
@@ -25,36 +56,26 @@ public final class FindingJson {
   public static void writeEntry(JsonGenerator json, FindingEntry entry) {
     ClosedFinding closure = entry.closure();
     Annotation annotation = entry.annotation();
-    VerdictJson.writeViewShard(json, entry.finding().viewShard());
-    VerdictJson.writeFinding(json, entry.finding());
-    json.writeStringProperty("state", closure == null ? "open" : "closed");
-    json.writeStringProperty(
-        "resolution", closure == null ? null : Json.formatEnum(closure.resolution()));
-    Json.writeTime(json, "closed_at", closure == null ? -1 : closure.closedAtMillis());
-    Json.writeTime(json, "grew_at", annotation.grewAtMillis());
-    json.writeBooleanProperty(
-        "growing",
+    JsonFragment fragment = new JsonFragment();
+    VerdictScalars.addShard(fragment, entry.finding().viewShard().shard());
+    addFinding(fragment, entry.finding());
+    fragment.addName(STATE).addString(closure == null ? "open" : "closed");
+    fragment
+        .addName(RESOLUTION)
+        .addString(closure == null ? null : Json.formatEnum(closure.resolution()));
+    fragment.addName(CLOSED_AT).addTime(closure == null ? -1 : closure.closedAtMillis());
+    fragment.addName(GREW_AT).addTime(annotation.grewAtMillis());
+    boolean isGrowing =
         closure == null
-            && System.currentTimeMillis() - annotation.grewAtMillis() < GROWTH_WINDOW_MILLIS);
-    json.writeBooleanProperty(
-        "confirmed_by_timeout", entry.finding().keys().isConfirmedByTimeout());
-    if (annotation.notes().isEmpty()) {
-      json.writeNullProperty("acknowledgement");
-    } else {
-      json.writeObjectPropertyStart("acknowledgement");
-      json.writeStringProperty("note", annotation.notes().getLast().text());
-      Json.writeTime(json, "time", annotation.notes().getLast().timeMillis());
-      json.writeEndObject();
-    }
-    Json.writeObjects(
-        json,
-        "notes",
-        annotation.notes(),
-        note -> {
-          Json.writeTime(json, "time", note.timeMillis());
-          json.writeStringProperty("author", note.author().isEmpty() ? null : note.author());
-          json.writeStringProperty("text", note.text());
-        });
+            && annotation.grewAtMillis() >= 0
+            && System.currentTimeMillis() - annotation.grewAtMillis() < GROWTH_WINDOW_MILLIS;
+    fragment.addName(GROWING).addLiteral(Boolean.toString(isGrowing));
+    fragment
+        .addName(CONFIRMED_BY_TIMEOUT)
+        .addLiteral(Boolean.toString(entry.finding().keys().isConfirmedByTimeout()));
+    addNotes(fragment, annotation.notes());
+    json.writeStringProperty("view", entry.finding().viewShard().view());
+    fragment.writeTo(json);
   }
 
   public static void writeKey(JsonGenerator json, KeyExporter.Row row) {
@@ -71,11 +92,56 @@ public final class FindingJson {
   /** Writes nothing without a {@code cause}, which only a joined view has. */
   public static void writeCause(JsonGenerator json, @Nullable Cause cause) {
     if (cause != null) {
-      json.writeObjectPropertyStart("cause");
-      json.writeStringProperty("table", cause.table());
-      json.writeStringProperty("key", cause.key());
-      json.writeStringProperty("change", Json.formatEnum(cause.change()));
-      json.writeEndObject();
+      addCause(new JsonFragment(), cause).writeTo(json);
     }
+  }
+
+  static void addFinding(JsonFragment fragment, Finding finding) {
+    fragment.addName(ID).addString(formatId(finding));
+    addGroup(fragment, finding.group());
+    fragment.addName(FOUND_POSITION).addPosition(finding.group().firstKey().foundPosition());
+    fragment.addName(HISTORY_ID).addString(finding.historyId());
+    fragment.addName(FIRST_SEEN).addTime(finding.firstSeenMillis());
+  }
+
+  static void addGap(JsonFragment fragment, GapGroup group) {
+    addGroup(fragment, group);
+    fragment.addName(AGE_SECONDS).addSeconds(group.ageMillis());
+  }
+
+  private static void addGroup(JsonFragment fragment, GapGroup group) {
+    fragment.addName(KIND).addString(Json.formatEnum(group.kind()));
+    fragment.addName(FROM_POSITION).addPosition(group.fromPosition());
+    fragment.addName(TO_POSITION).addPosition(group.toPosition());
+    fragment.addName(RECORD_COUNT).addCount(group.recordCount());
+    Cause cause = group.findCause();
+    if (cause != null) {
+      addCause(fragment, cause);
+    }
+    fragment.addName(FIRST_KEY).addString(group.firstKey().name());
+  }
+
+  private static JsonFragment addCause(JsonFragment fragment, Cause cause) {
+    fragment.addName(CAUSE).beginObject();
+    fragment.addName(TABLE).addString(cause.table());
+    fragment.addName(KEY).addString(cause.key());
+    return fragment.addName(CHANGE).addString(Json.formatEnum(cause.change())).endObject();
+  }
+
+  private static void addNotes(JsonFragment fragment, List<Annotation.Note> notes) {
+    fragment.addName(ACKNOWLEDGEMENT);
+    if (notes.isEmpty()) {
+      fragment.addNull();
+    } else {
+      fragment.beginObject().addName(NOTE).addString(notes.getLast().text());
+      fragment.addName(TIME).addTime(notes.getLast().timeMillis()).endObject();
+    }
+    fragment.addName(NOTES).addObjects(notes, FindingJson::addNote);
+  }
+
+  private static void addNote(JsonFragment fragment, Annotation.Note note) {
+    fragment.addName(TIME).addTime(note.timeMillis());
+    fragment.addName(AUTHOR).addString(note.author().isEmpty() ? null : note.author());
+    fragment.addName(TEXT).addString(note.text());
   }
 }

@@ -1,29 +1,32 @@
 package dev.catchup.monitor.http.format;
 
-import dev.catchup.core.finding.Finding;
 import dev.catchup.core.inventory.Throttle;
 import dev.catchup.core.inventory.ViewShard;
-import dev.catchup.core.report.GapGroup;
-import dev.catchup.core.report.GapKey;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.ScrubScope;
 import dev.catchup.core.verdict.LateEntries;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.monitor.http.support.Json;
+import dev.catchup.monitor.http.support.JsonFragment;
+import dev.catchup.monitor.http.support.JsonFragment.Name;
 import dev.catchup.spi.ScrubCoverage;
 import dev.catchup.spi.ShardId;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.SerializableString;
 import tools.jackson.core.io.SerializedString;
 
-/** Writes the properties of verdicts and findings. */
+/** Writes the properties of verdicts. */
 public final class VerdictJson {
 
   private static final SerializableString EMPTY_LISTS =
       new SerializedString(
           ",\"findings\":[],\"unconfirmed_gaps\":[],\"overdue_records\":[],\"undecidable_keys\":[]");
+
+  private static final Name FINDINGS = new Name("findings");
+  private static final Name UNCONFIRMED_GAPS = new Name("unconfirmed_gaps");
+  private static final Name OVERDUE_RECORDS = new Name("overdue_records");
+  private static final Name UNDECIDABLE_KEYS = new Name("undecidable_keys");
 
   private VerdictJson() {}
 
@@ -41,11 +44,19 @@ public final class VerdictJson {
       json.writeRaw(EMPTY_LISTS);
       return;
     }
-    Json.writeObjects(json, "findings", verdict.findings(), finding -> writeFinding(json, finding));
-    writeGroups(json, "unconfirmed_gaps", verdict.unconfirmedGaps());
+    new JsonFragment()
+        .addName(FINDINGS)
+        .addObjects(verdict.findings(), FindingJson::addFinding)
+        .addName(UNCONFIRMED_GAPS)
+        .addObjects(verdict.unconfirmedGaps(), FindingJson::addGap)
+        .writeTo(json);
     writeLateEntries(json, verdict.lateEntries());
-    writeGroups(json, "overdue_records", verdict.listGroups(GapStatus.OVERDUE));
-    writeGroups(json, "undecidable_keys", verdict.listGroups(GapStatus.UNDECIDABLE));
+    new JsonFragment()
+        .addName(OVERDUE_RECORDS)
+        .addObjects(verdict.listGroups(GapStatus.OVERDUE), FindingJson::addGap)
+        .addName(UNDECIDABLE_KEYS)
+        .addObjects(verdict.listGroups(GapStatus.UNDECIDABLE), FindingJson::addGap)
+        .writeTo(json);
   }
 
   /** Writes a verdict as the property {@code verdict}. */
@@ -80,16 +91,6 @@ public final class VerdictJson {
     json.writeNumberProperty("shard", viewShard.shard().number());
   }
 
-  static void writeFinding(JsonGenerator json, Finding finding) {
-    GapKey firstKey = finding.group().firstKey();
-    json.writeStringProperty("id", FindingJson.formatId(finding));
-    writeRange(json, finding.group());
-    json.writeStringProperty("first_key", firstKey.name());
-    Json.writePosition(json, "found_position", firstKey.foundPosition());
-    json.writeStringProperty("history_id", finding.historyId());
-    Json.writeTime(json, "first_seen", finding.firstSeenMillis());
-  }
-
   private static void writeLateEntries(JsonGenerator json, @Nullable LateEntries entries) {
     if (entries != null) {
       json.writeObjectPropertyStart("late_entries");
@@ -116,25 +117,5 @@ public final class VerdictJson {
     if (check != ScrubCoverage.Check.UNSTATED) {
       json.writeBooleanProperty(name, check == ScrubCoverage.Check.CHECKED);
     }
-  }
-
-  private static void writeGroups(JsonGenerator json, String name, List<GapGroup> groups) {
-    Json.writeObjects(
-        json,
-        name,
-        groups,
-        group -> {
-          writeRange(json, group);
-          json.writeStringProperty("first_key", group.firstKey().name());
-          Json.writeSeconds(json, "age_seconds", group.ageMillis());
-        });
-  }
-
-  private static void writeRange(JsonGenerator json, GapGroup group) {
-    json.writeStringProperty("kind", Json.formatEnum(group.kind()));
-    Json.writePosition(json, "from_position", group.fromPosition());
-    Json.writePosition(json, "to_position", group.toPosition());
-    json.writeNumberProperty("record_count", group.recordCount());
-    FindingJson.writeCause(json, group.findCause());
   }
 }

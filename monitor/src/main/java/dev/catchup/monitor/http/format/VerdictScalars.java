@@ -29,7 +29,7 @@ final class VerdictScalars {
   private static final Name THROTTLE = new Name("throttle");
   private static final Name EVIDENCE_CURRENT = new Name("evidence_current");
   private static final Name SOURCE = new Name("source");
-  private static final Name HISTORY_ID = Name.createFirst("history_id");
+  private static final Name HISTORY_ID = new Name("history_id");
   private static final Name POSITION = new Name("position");
   private static final Name TIME = new Name("time");
   private static final Name AGENT = new Name("agent");
@@ -62,11 +62,9 @@ final class VerdictScalars {
   private VerdictScalars() {}
 
   static void writeScalars(JsonGenerator json, Verdict verdict) {
-    ShardId shard = verdict.viewShard().shard();
     Problem problem = verdict.problem();
     JsonFragment fragment = new JsonFragment();
-    fragment.addName(TABLE).addString(shard.hasNamedTable() ? shard.table() : null);
-    fragment.addName(SHARD).addCount(shard.number());
+    addShard(fragment, verdict.viewShard().shard());
     fragment
         .addName(HOST)
         .addString(verdict.owner().equals(Assignment.NO_OWNER) ? null : verdict.owner());
@@ -86,13 +84,18 @@ final class VerdictScalars {
     fragment.writeTo(json);
   }
 
+  static void addShard(JsonFragment fragment, ShardId shard) {
+    fragment.addName(TABLE).addString(shard.hasNamedTable() ? shard.table() : null);
+    fragment.addName(SHARD).addCount(shard.number());
+  }
+
   private static void addSource(JsonFragment fragment, @Nullable Measurement measurement) {
     fragment.addName(SOURCE);
     if (measurement == null) {
       fragment.addNull();
       return;
     }
-    fragment.addName(HISTORY_ID).addString(measurement.historyId());
+    fragment.beginObject().addName(HISTORY_ID).addString(measurement.historyId());
     fragment.addName(POSITION).addPosition(measurement.head());
     fragment.addName(TIME).addTime(measurement.headTimeMillis());
     fragment.addName(AGENT).addString(measurement.sourceAgent()).endObject();

@@ -4,6 +4,8 @@ import dev.catchup.spi.Positions;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.io.JsonStringEncoder;
@@ -11,7 +13,8 @@ import tools.jackson.core.io.NumberOutput;
 
 /**
  * Further properties of an object, in the conventions of {@link Json}. It is for the rows of the
- * longest listing, on which a {@link JsonGenerator} spends four times as long, mostly on its state.
+ * longest listings, on which a {@link JsonGenerator} spends four times as long, mostly on its
+ * state.
  */
 public final class JsonFragment {
   /** A property's name with its separators, encoded once. */
@@ -19,16 +22,7 @@ public final class JsonFragment {
     private final byte[] bytes;
 
     public Name(String name) {
-      this(",", name);
-    }
-
-    private Name(String prefix, String name) {
-      bytes = (prefix + '"' + name + "\":").getBytes(StandardCharsets.UTF_8);
-    }
-
-    /** Returns the name of the first property of a nested object, which begins that object. */
-    public static Name createFirst(String name) {
-      return new Name("{", name);
+      bytes = (",\"" + name + "\":").getBytes(StandardCharsets.UTF_8);
     }
   }
 
@@ -40,8 +34,33 @@ public final class JsonFragment {
   private byte[] bytes = new byte[640];
   private int length;
 
+  /** The brace takes the place of the comma before the next name. */
+  private boolean isObjectPending;
+
   public JsonFragment addName(Name name) {
-    return addBytes(name.bytes);
+    int start = length;
+    addBytes(name.bytes);
+    if (isObjectPending) {
+      bytes[start] = '{';
+      isObjectPending = false;
+    }
+    return this;
+  }
+
+  /** A property must follow. */
+  public JsonFragment beginObject() {
+    isObjectPending = true;
+    return this;
+  }
+
+  /** Adds an array with one object for each element, which must get at least one property. */
+  public <T> JsonFragment addObjects(List<T> elements, BiConsumer<JsonFragment, T> addProperties) {
+    addByte('[');
+    for (int index = 0; index < elements.size(); index++) {
+      addProperties.accept((index == 0 ? this : addByte(',')).beginObject(), elements.get(index));
+      endObject();
+    }
+    return addByte(']');
   }
 
   public JsonFragment addNull() {

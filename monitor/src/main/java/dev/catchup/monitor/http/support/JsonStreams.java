@@ -16,7 +16,7 @@ import tools.jackson.core.JsonGenerator;
 
 /**
  * Writes responses with one long array as their clients read them. A listing of any length then
- * needs one small chunk of memory, which the garbage collector never has to copy. Thread-safe.
+ * needs a few small chunks of memory, which the garbage collector never has to copy. Thread-safe.
  */
 public final class JsonStreams {
   /**
@@ -37,7 +37,17 @@ public final class JsonStreams {
 
   private static final int MAX_STREAM_COUNT = 256;
 
+  /**
+   * A response writes this many more chunks before it waits for its client. Each wait takes two
+   * thread switches, which on a busy machine take far longer than writing a chunk.
+   */
+  private static final int MAX_EXTRA_CHUNK_COUNT = 15;
+
+  /** For all responses. Once clients that do not read hold them all, the others wait more often. */
+  private static final int SHARED_EXTRA_CHUNK_COUNT = 128;
+
   private final Executor executor;
+  private final Semaphore extraChunkPermits = new Semaphore(SHARED_EXTRA_CHUNK_COUNT);
   private final Semaphore permits = new Semaphore(MAX_STREAM_COUNT);
 
   /** {@code executor} writes all chunks but the first. */
@@ -60,19 +70,35 @@ public final class JsonStreams {
     var _ = response.whenComplete().whenComplete((_, _) -> permits.release());
     response.write(
         ResponseHeaders.builder(HttpStatus.OK).contentType(MediaType.JSON_UTF_8).build());
-    sendChunk(response, first, chunks);
+    sendChunks(response, first, chunks);
     return response;
   }
 
-  private void sendChunk(HttpResponseWriter response, HttpData chunk, ChunkWriter<?> chunks) {
-    if (!response.tryWrite(chunk) || chunks.json.isClosed()) {
+  private void sendChunks(HttpResponseWriter response, HttpData first, ChunkWriter<?> chunks) {
+    int extraCount = 0;
+    try {
+      boolean isOpen = response.tryWrite(first);
+      while (isOpen
+          && !chunks.json.isClosed()
+          && extraCount < MAX_EXTRA_CHUNK_COUNT
+          && extraChunkPermits.tryAcquire()) {
+        extraCount++;
+        isOpen = response.tryWrite(chunks.writeChunk());
+      }
+    } catch (RuntimeException e) {
+      response.abort(e);
+    }
+    int heldCount = extraCount;
+    if (chunks.json.isClosed() || !response.isOpen()) {
       response.close();
+      var _ = response.whenComplete().whenComplete((_, _) -> extraChunkPermits.release(heldCount));
       return;
     }
     var _ =
         response
             .whenConsumed()
-            .thenRunAsync(() -> sendChunk(response, chunks.writeChunk(), chunks), executor)
+            .whenComplete((_, _) -> extraChunkPermits.release(heldCount))
+            .thenRunAsync(() -> sendChunks(response, chunks.writeChunk(), chunks), executor)
             .whenComplete(
                 (_, error) -> {
                   if (error != null) {
