@@ -8,6 +8,7 @@ import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.protocol.EvidenceClock;
 import dev.catchup.protocol.FindingCodec;
+import dev.catchup.protocol.GroupListCodec;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.RatePacer;
 import dev.catchup.protocol.ReportResponse;
@@ -33,7 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Collects the reports of one copy agent over one stream. Each response causes the next request, so
- * the agent always holds one. Responses are recorded on the transport's thread.
+ * the agent always holds one. One thread records the responses of all agents: writers that queue
+ * for the state's lock would make each query wait until all of them have been scheduled in turn.
  */
 final class AgentPoller implements AutoCloseable {
   /** {@code timeout} applies from the end of the hold. */
@@ -178,6 +180,7 @@ final class AgentPoller implements AutoCloseable {
     /** On the monotonic clock; far ahead while no request is outstanding. */
     private volatile long deadlineNanos;
 
+    private final GroupListCodec groupCodec = new GroupListCodec();
     private OptionalLong cursor = OptionalLong.empty();
 
     /** The responses in a row that have assumed something which this monitor lacks. */
@@ -194,13 +197,26 @@ final class AgentPoller implements AutoCloseable {
     }
 
     @Override
-    public synchronized void onMessage(CollectResponse response) {
+    public void onMessage(CollectResponse proto) {
+      long responseNanos = EvidenceClock.SYSTEM.readNanos();
+      deadlineNanos = System.nanoTime() + Long.MAX_VALUE / 2;
+      try {
+        ProtocolVersion.checkVersion(proto.getProtocolVersion());
+        ReportResponse response = ReportResponse.decodeResponse(proto, groupCodec);
+        scheduleTask(() -> acceptResponse(proto, response, responseNanos), 0);
+      } catch (RuntimeException e) {
+        endStream(e);
+      }
+    }
+
+    private synchronized void acceptResponse(
+        CollectResponse proto, ReportResponse response, long responseNanos) {
       if (isEnded || isClosed) {
         endStream(Status.CANCELLED.asException());
         return;
       }
       try {
-        recordResponse(response);
+        recordResponse(proto, response, responseNanos);
       } catch (RuntimeException e) {
         endStream(e);
         return;
@@ -209,7 +225,6 @@ final class AgentPoller implements AutoCloseable {
       if (pacer.getDueNanos() - nowNanos <= 0) {
         sendRequest();
       } else {
-        deadlineNanos = nowNanos + Long.MAX_VALUE / 2;
         scheduleTask(this::sendRequest, pacer.getDueNanos() - nowNanos);
       }
     }
@@ -260,11 +275,9 @@ final class AgentPoller implements AutoCloseable {
       }
     }
 
-    private void recordResponse(CollectResponse proto) {
-      long responseNanos = EvidenceClock.SYSTEM.readNanos();
+    private void recordResponse(
+        CollectResponse proto, ReportResponse response, long responseNanos) {
       long requestNanos = findEndOfHold(proto.getHeldMillis(), responseNanos);
-      ProtocolVersion.checkVersion(proto.getProtocolVersion());
-      ReportResponse response = ReportResponse.decodeResponse(proto);
       boolean isComplete =
           state.compute(
               locked -> {
@@ -274,7 +287,7 @@ final class AgentPoller implements AutoCloseable {
       incompleteCount = isComplete ? 0 : Math.min(2, incompleteCount + 1);
       cursor = OptionalLong.of(proto.getCursor());
       context.reachedAgents().recordCall(agentName, true);
-      if (state.read(MonitorState::hasPendingChanges) && context.isLeader().getAsBoolean()) {
+      if (context.isLeader().getAsBoolean() && state.read(MonitorState::hasPendingChanges)) {
         context.onPendingChanges().run();
       }
       if (isFailing.getAndSet(false)) {

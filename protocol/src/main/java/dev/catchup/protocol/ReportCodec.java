@@ -1,9 +1,9 @@
 package dev.catchup.protocol;
 
 import com.google.common.base.Preconditions;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Adoption;
 import dev.catchup.core.report.Advance;
 import dev.catchup.core.report.AuditResult;
@@ -48,6 +48,11 @@ public final class ReportCodec {
   private ReportCodec() {}
 
   public static ViewShardReportProto encodeViewShardReport(ViewShardReport report) {
+    return encodeViewShardReport(report, new GroupListCodec());
+  }
+
+  public static ViewShardReportProto encodeViewShardReport(
+      ViewShardReport report, GroupListCodec groupCodec) {
     ViewShardReportProto.Builder proto =
         ViewShardReportProto.newBuilder()
             .setView(report.view())
@@ -58,7 +63,10 @@ public final class ReportCodec {
             .setFailureAgeMillis(report.failureAgeMillis())
             .setStorageCheckedAgeMillis(report.storageCheckedAgeMillis());
     if (report.result() != null) {
-      proto.setResult(encodeAuditResult(report.result()));
+      AuditResultProto.Builder result = encodeAuditResult(report.result());
+      groupCodec.encodeGroups(
+          new ViewShard(report.view(), report.shard()), report.result().gaps().groups(), result);
+      proto.setResult(result);
     }
     if (report.failure() != null) {
       proto.setFailure(encodeProblem(report.failure()));
@@ -78,23 +86,37 @@ public final class ReportCodec {
     return proto.build();
   }
 
-  /** The reports share equal names, which halves the objects that a monitor keeps for each. */
+  /** Decodes the reports of a unary call. */
   public static List<ViewShardReport> decodeViewShardReports(List<ViewShardReportProto> protos) {
+    return decodeViewShardReports(protos, new GroupListCodec());
+  }
+
+  /** The reports share equal names, which halves the objects that a monitor keeps for each. */
+  static List<ViewShardReport> decodeViewShardReports(
+      List<ViewShardReportProto> protos, GroupListCodec groupCodec) {
     Map<String, String> names = new HashMap<>();
     UnaryOperator<String> interner = name -> names.computeIfAbsent(name, UnaryOperator.identity());
-    return protos.stream().map(proto -> decodeViewShardReport(proto, interner)).toList();
+    return protos.stream()
+        .map(proto -> decodeViewShardReport(proto, interner, groupCodec))
+        .toList();
   }
 
   public static ViewShardReport decodeViewShardReport(ViewShardReportProto proto) {
-    return decodeViewShardReport(proto, UnaryOperator.identity());
+    return decodeViewShardReport(proto, UnaryOperator.identity(), new GroupListCodec());
   }
 
   private static ViewShardReport decodeViewShardReport(
-      ViewShardReportProto proto, UnaryOperator<String> interner) {
+      ViewShardReportProto proto, UnaryOperator<String> interner, GroupListCodec groupCodec) {
+    ViewShard viewShard =
+        new ViewShard(
+            interner.apply(proto.getView()), new ShardId(proto.getTable(), proto.getShard()));
     return new ViewShardReport(
-        interner.apply(proto.getView()),
-        new ShardId(proto.getTable(), proto.getShard()),
-        proto.hasResult() ? decodeAuditResult(proto.getResult(), interner) : null,
+        viewShard.view(),
+        viewShard.shard(),
+        proto.hasResult()
+            ? decodeAuditResult(
+                proto.getResult(), groupCodec.decodeGroups(viewShard, proto.getResult()), interner)
+            : null,
         proto.getResultAgeMillis(),
         interner.apply(proto.getSourceAgent()),
         proto.hasFailure() ? decodeProblem(proto.getFailure()) : null,
@@ -166,7 +188,8 @@ public final class ReportCodec {
                         advance -> new Advance(advance.getHead(), advance.getWatermark())))));
   }
 
-  public static AuditResultProto encodeAuditResult(AuditResult result) {
+  /** Omits the groups. */
+  private static AuditResultProto.Builder encodeAuditResult(AuditResult result) {
     GapSummary gaps = result.gaps();
     AuditResultProto.Builder proto =
         AuditResultProto.newBuilder()
@@ -178,7 +201,6 @@ public final class ReportCodec {
             .setHasResolvedInitialGaps(gaps.hasResolvedInitialGaps())
             .setTransientGapCount(gaps.transientGaps().count())
             .setTransientGapMaxMillis(gaps.transientGaps().recentMaxMillis());
-    gaps.groups().forEach(group -> proto.addGroups(encodeGapGroup(group)));
     gaps.detailsByGroupId()
         .forEach(
             (id, details) -> proto.putDetailsByGroupId(id, FindingCodec.encodeDetails(details)));
@@ -197,21 +219,16 @@ public final class ReportCodec {
     if (result.problem() != null) {
       proto.setProblem(encodeProblem(result.problem()));
     }
-    return proto.build();
-  }
-
-  public static AuditResult decodeAuditResult(AuditResultProto proto) {
-    return decodeAuditResult(proto, UnaryOperator.identity());
+    return proto;
   }
 
   private static AuditResult decodeAuditResult(
-      AuditResultProto proto, UnaryOperator<String> interner) {
+      AuditResultProto proto, List<GapGroup> groups, UnaryOperator<String> interner) {
     return new AuditResult(
         new Round(proto.getTableId(), proto.getRoundNumber()),
         decodeProgress(proto.getProgress(), interner),
         new GapSummary(
-            // Unlike the result of a stream, an empty copy is shared.
-            List.copyOf(Lists.transform(proto.getGroupsList(), ReportCodec::decodeGapGroup)),
+            groups,
             proto.getDetailsByGroupIdCount() == 0
                 ? Map.of()
                 : Map.copyOf(

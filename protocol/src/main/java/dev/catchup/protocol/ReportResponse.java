@@ -15,11 +15,12 @@ public record ReportResponse(
     List<ProgressUpdate> updates,
     List<ReportRenewal> renewals,
     DetachedFindings detachedFindings) {
-  public static ReportResponse decodeResponse(CollectResponse proto) {
+  /** {@code groupCodec} must have decoded all earlier responses of the stream. */
+  public static ReportResponse decodeResponse(CollectResponse proto, GroupListCodec groupCodec) {
     return new ReportResponse(
         proto.getReportsCount() == 0
             ? List.of()
-            : ReportCodec.decodeViewShardReports(proto.getReportsList()),
+            : ReportCodec.decodeViewShardReports(proto.getReportsList(), groupCodec),
         proto.hasUpdates() ? ProgressUpdateCodec.decodeUpdates(proto.getUpdates()) : List.of(),
         List.copyOf(Lists.transform(proto.getRenewalsList(), ReportCodec::decodeRenewal)),
         FindingCodec.decodeDetached(proto.getDetachedFindings()));

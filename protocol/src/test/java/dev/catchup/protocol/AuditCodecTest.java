@@ -9,11 +9,13 @@ import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Round;
+import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.round.TableRequest;
 import dev.catchup.protocol.v1.CopyMessageProto;
 import dev.catchup.protocol.v1.CopySnapshotProto;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.ShardId;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -54,8 +56,11 @@ class AuditCodecTest {
                 GapSummary.EMPTY,
                 null);
 
-        assertThat(ReportCodec.decodeAuditResult(ReportCodec.encodeAuditResult(result)))
-            .isEqualTo(result);
+        ViewShardReport report =
+            new ViewShardReport("view", ShardId.of(0), result, 0, "", null, 0, 0, null, null);
+
+        assertThat(ReportCodec.decodeViewShardReport(ReportCodec.encodeViewShardReport(report)))
+            .isEqualTo(report);
       }
     }
   }

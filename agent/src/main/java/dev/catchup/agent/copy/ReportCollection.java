@@ -6,6 +6,7 @@ import dev.catchup.core.report.ReportRenewal;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.protocol.FindingCodec;
+import dev.catchup.protocol.GroupListCodec;
 import dev.catchup.protocol.ProgressUpdateCodec;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.ReportCodec;
@@ -41,14 +42,22 @@ public final class ReportCollection {
   private final CollectResponse.Builder response;
   private final Map<RenewalKey, PendingRenewal> renewals = new LinkedHashMap<>();
   private final ProgressUpdateCodec updates = new ProgressUpdateCodec();
+  private final GroupListCodec groupCodec;
   private long backupByteCount;
+
+  /** Begins the first response of a call. */
+  public ReportCollection(OptionalLong sinceNanos, long nowNanos) {
+    this(sinceNanos, nowNanos, new GroupListCodec());
+  }
 
   /**
    * Begins a response.
    *
    * @param sinceNanos the cursor of the last response that the monitor has recorded
+   * @param groupCodec has encoded all earlier responses of the call
    */
-  public ReportCollection(OptionalLong sinceNanos, long nowNanos) {
+  public ReportCollection(OptionalLong sinceNanos, long nowNanos, GroupListCodec groupCodec) {
+    this.groupCodec = groupCodec;
     this.sinceNanos = sinceNanos;
     response =
         CollectResponse.newBuilder()
@@ -98,7 +107,7 @@ public final class ReportCollection {
   public void addReport(ViewShardReport report) {
     boolean hasBackup = admitBackup(report.backup()) != null;
     response.addReports(
-        ReportCodec.encodeViewShardReport(hasBackup ? report : report.withoutBackup()));
+        ReportCodec.encodeViewShardReport(hasBackup ? report : report.withoutBackup(), groupCodec));
   }
 
   /**

@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import com.google.common.collect.Comparators;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.protocol.FindingCodec;
+import dev.catchup.protocol.GroupListCodec;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.v1.CollectRequest;
 import dev.catchup.protocol.v1.CollectResponse;
@@ -63,9 +64,10 @@ public final class ReportEndpoint extends ReportServiceGrpc.ReportServiceImplBas
     }
   }
 
-  private CollectResponse createResponse(OptionalLong sinceNanos, long arrivalNanos) {
+  private CollectResponse createResponse(
+      OptionalLong sinceNanos, long arrivalNanos, GroupListCodec groupCodec) {
     long nowNanos = System.nanoTime();
-    ReportCollection collection = new ReportCollection(sinceNanos, nowNanos);
+    ReportCollection collection = new ReportCollection(sinceNanos, nowNanos, groupCodec);
     source.addReports(collection);
     return collection.createResponse().toBuilder()
         .setHeldMillis(Math.toIntExact(TimeUnit.NANOSECONDS.toMillis(nowNanos - arrivalNanos)))
@@ -76,6 +78,7 @@ public final class ReportEndpoint extends ReportServiceGrpc.ReportServiceImplBas
   private final class Call implements StreamObserver<CollectRequest> {
     private final StreamObserver<CollectResponse> responses;
     private final boolean isUnary;
+    private final GroupListCodec groupCodec = new GroupListCodec();
     private boolean hasRequest;
     private boolean isEnded;
 
@@ -122,7 +125,7 @@ public final class ReportEndpoint extends ReportServiceGrpc.ReportServiceImplBas
     }
 
     private void sendResponse(OptionalLong sinceNanos, long arrivalNanos) {
-      responses.onNext(createResponse(sinceNanos, arrivalNanos));
+      responses.onNext(createResponse(sinceNanos, arrivalNanos, groupCodec));
       hasRequest = false;
       if (isUnary) {
         completeCall();

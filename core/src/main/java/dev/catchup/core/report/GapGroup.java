@@ -118,6 +118,21 @@ public record GapGroup(
         firstKey);
   }
 
+  public GapGroup withAge(long newAgeMillis) {
+    return newAgeMillis == ageMillis
+        ? this
+        : new GapGroup(
+            id,
+            addedCount,
+            status,
+            fromPosition,
+            toPosition,
+            recordCount,
+            validUntil,
+            newAgeMillis,
+            firstKey);
+  }
+
   public GapGroup withKeyName(@Nullable String name) {
     return withFirstKey(firstKey.withName(name));
   }

@@ -11,6 +11,7 @@ import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.core.verdict.ReadTime;
 import dev.catchup.core.verdict.Verdict;
 import dev.catchup.protocol.FindingCodec;
+import dev.catchup.protocol.GroupListCodec;
 import dev.catchup.protocol.ReportResponse;
 import dev.catchup.protocol.v1.CollectResponse;
 import dev.catchup.protocol.v1.FindingOfferProto;
@@ -170,7 +171,8 @@ public final class MonitorNode extends Node {
   }
 
   private void recordResponse(String name, CollectResponse response, long requestNanos) {
-    if (ReportResponse.decodeResponse(response).recordIn(state, name, requestNanos, readNanos())) {
+    if (ReportResponse.decodeResponse(response, new GroupListCodec())
+        .recordIn(state, name, requestNanos, readNanos())) {
       cursorsByAgent.put(name, OptionalLong.of(response.getCursor()));
     }
   }
