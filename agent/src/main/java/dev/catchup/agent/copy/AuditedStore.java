@@ -59,6 +59,7 @@ final class AuditedStore implements StoreAudit.Actions {
   private final StoreLoop loop;
   private final StoreAudit audit;
   private final Runnable readerWaker;
+  private final Map<ShardId, FindingOffer> queuedOffers = new ConcurrentHashMap<>();
   private final AtomicBoolean hasQueuedRefresh = new AtomicBoolean();
 
   /** The source's schemas, as source agents last stated them. */
@@ -174,14 +175,19 @@ final class AuditedStore implements StoreAudit.Actions {
     }
   }
 
+  /** Does not block, since the leader's next response would wait for the loop once per offer. */
   void acceptOffer(ShardId id, FindingOffer offer) {
+    if (queuedOffers.put(id, offer) == null) {
+      loop.postEvent(() -> applyQueuedOffer(id));
+    }
+  }
+
+  private void applyQueuedOffer(ShardId id) {
+    FindingOffer offer = queuedOffers.remove(id);
     CopyShard shard = shards.get(id);
-    if (shard != null) {
-      loop.runEvent(
-          () -> {
-            shard.markChanged();
-            shard.getTable().acceptOffer(offer, key -> keyHasher.hashKey(key, 0, key.length));
-          });
+    if (offer != null && shard != null) {
+      shard.markChanged();
+      shard.getTable().acceptOffer(offer, key -> keyHasher.hashKey(key, 0, key.length));
     }
   }
 

@@ -30,6 +30,10 @@ public record Batch(long baseVersion, long timeMillis, List<Command> commands) {
     return switch (command) {
       case Command.AssignOwner assign -> estimateByteCount(assign.viewShard(), assign.owner());
       case Command.RemoveViewShard remove -> estimateByteCount(remove.viewShard(), "");
+      case Command.CloseFinding close ->
+          Math.min(
+              MAX_COMMAND_BYTE_COUNT,
+              estimateByteCount(close.viewShard(), "") + 10 * close.successorIds().size());
       case Command.FinishRebuild finish -> estimateByteCount(finish.viewShard(), "");
       default -> MAX_COMMAND_BYTE_COUNT;
     };

@@ -3,6 +3,7 @@ package dev.catchup.core.finding;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapSummary;
 import dev.catchup.core.report.Round;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,18 +28,29 @@ public final class FindingKeeper {
 
   private record Detached(RetainedFinding retained, long changedNanos) {}
 
-  /** The inner keys, like those of {@code detached}, are group IDs. */
-  private final Map<ViewShard, Map<Long, RetainedFinding>> tracked = new HashMap<>();
+  /** The findings of the last result. Its keys, like those of {@code detached}, are group IDs. */
+  private record Tracked(String historyId, GapSummary gaps, Map<Long, RetainedFinding> findings) {
+    /** A gap table returns the same objects while nothing changes. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isCurrent(AuditResult result) {
+      return gaps.groups() == result.gaps().groups()
+          && gaps.detailsByGroupId() == result.gaps().detailsByGroupId()
+          && historyId.equals(result.progress().historyId());
+    }
+  }
+
+  private final Map<ViewShard, Tracked> tracked = new HashMap<>();
 
   private final SequencedMap<Long, Detached> detached = new LinkedHashMap<>();
   private long changeCount;
 
   /** {@code result} must have the details of all its groups. */
   public void recordResult(ViewShard viewShard, AuditResult result, long nowNanos) {
-    Map<Long, RetainedFinding> previous = tracked.remove(viewShard);
-    if (previous == null && result.gaps().detailsByGroupId().isEmpty()) {
+    Tracked last = tracked.get(viewShard);
+    if (last == null ? result.gaps().detailsByGroupId().isEmpty() : last.isCurrent(result)) {
       return;
     }
+    Map<Long, RetainedFinding> previous = last == null ? null : last.findings();
     Map<Long, RetainedFinding> present = new HashMap<>();
     for (GapGroup group : result.gaps().groups()) {
       GroupDetails details = result.gaps().detailsByGroupId().get(group.id());
@@ -62,21 +74,27 @@ public final class FindingKeeper {
     if (previous != null) {
       detachFindings(previous.values(), nowNanos);
     }
-    if (!present.isEmpty()) {
-      tracked.put(viewShard, present);
+    if (present.isEmpty()) {
+      tracked.remove(viewShard);
+    } else {
+      tracked.put(viewShard, new Tracked(result.progress().historyId(), result.gaps(), present));
     }
   }
 
   /** Takes the notes of {@code offer}, which no result shows while a store is down. */
   public void recordOffer(ViewShard viewShard, FindingOffer offer, long nowNanos) {
-    Map<Long, RetainedFinding> findings = tracked.get(viewShard);
+    Tracked last = tracked.get(viewShard);
     offer
         .metadataByGroupId()
         .forEach(
             (groupId, metadata) -> {
-              if (findings != null) {
-                findings.computeIfPresent(
-                    groupId, (_, retained) -> retained.addNotes(metadata.notes()));
+              if (metadata.notes().isEmpty()) {
+                return;
+              }
+              if (last != null) {
+                last.findings()
+                    .computeIfPresent(
+                        groupId, (_, retained) -> retained.addNotes(metadata.notes()));
               }
               detached.computeIfPresent(
                   groupId,
@@ -88,9 +106,9 @@ public final class FindingKeeper {
 
   /** Records that the gap table of {@code viewShard} is discarded. */
   public void detachViewShard(ViewShard viewShard, long nowNanos) {
-    Map<Long, RetainedFinding> findings = tracked.remove(viewShard);
-    if (findings != null) {
-      detachFindings(findings.values(), nowNanos);
+    Tracked last = tracked.remove(viewShard);
+    if (last != null) {
+      detachFindings(last.findings().values(), nowNanos);
     }
   }
 
@@ -121,7 +139,7 @@ public final class FindingKeeper {
   public List<RetainedFinding> listFindings() {
     return Stream.concat(
             detached.values().stream().map(Detached::retained),
-            tracked.values().stream().flatMap(findings -> findings.values().stream()))
+            tracked.values().stream().flatMap(last -> last.findings().values().stream()))
         .toList();
   }
 

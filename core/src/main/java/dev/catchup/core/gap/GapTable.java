@@ -18,6 +18,7 @@ import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -327,6 +328,17 @@ public final class GapTable {
 
   long getRoundNumber() {
     return roundNumber;
+  }
+
+  /**
+   * Returns a number that changes with any row, if all rows are in findings and wait for nothing
+   * but a repair. An inferred watermark makes the rest of the table matter as much.
+   */
+  OptionalLong findSettledVersion() {
+    boolean isSettled = rows.getSize() > 0 && rows.areAllRowsSettled() && !overflow.hasOverflow();
+    return isSettled && lastRead != null && lastRead.hasStoredWatermark()
+        ? OptionalLong.of(rows.getChangeCount())
+        : OptionalLong.empty();
   }
 
   boolean hasResult() {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
@@ -47,6 +48,9 @@ public final class TableKeeper {
 
   private static final long BACKUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** While no row changes, a newer backup has no age to add, but costs bytes for each finding. */
+  private static final long SETTLED_BACKUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   /** Monitors reach a restarted agent within this time of its first result. */
   private static final long RESTORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -60,6 +64,7 @@ public final class TableKeeper {
   private long backupNanos;
 
   private long backupChangeCount;
+  private OptionalLong backupSettledVersion = OptionalLong.empty();
   private long lastChangeCount;
 
   /**
@@ -86,7 +91,13 @@ public final class TableKeeper {
     long changeCount = table.getChangeCount();
     boolean hasSettled = changeCount == lastChangeCount && changeCount != backupChangeCount;
     lastChangeCount = changeCount;
-    if (backup == null || hasSettled || nowNanos - backupNanos >= BACKUP_INTERVAL_NANOS) {
+    OptionalLong settledVersion = table.findSettledVersion();
+    boolean isDue =
+        settledVersion.isPresent() && settledVersion.equals(backupSettledVersion)
+            ? nowNanos - backupNanos >= SETTLED_BACKUP_INTERVAL_NANOS
+            : hasSettled || nowNanos - backupNanos >= BACKUP_INTERVAL_NANOS;
+    if (backup == null || isDue) {
+      backupSettledVersion = settledVersion;
 
       backupChangeCount = changeCount;
       backup = createBackup();

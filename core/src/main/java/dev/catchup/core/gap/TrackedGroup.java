@@ -104,6 +104,9 @@ final class TrackedGroup {
 
   /** Keeps notes that the monitors have lost, so that the next report returns them. */
   void mergeMetadata(FindingMetadata other) {
+    if (other.equals(metadata)) {
+      return;
+    }
     metadata =
         metadata == null || metadata.id() != other.id()
             ? other

@@ -1,6 +1,7 @@
 package dev.catchup.core.report;
 
 import dev.catchup.core.finding.GroupDetails;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -53,6 +54,25 @@ public record GapSummary(
             isComplete,
             hasResolvedInitialGaps,
             newGaps);
+  }
+
+  /**
+   * Returns whether this summary, as a report has it, would change no finding that {@code earlier}
+   * has not: it differs only in the gaps that were never confirmed.
+   */
+  public boolean hasFindingsOf(GapSummary earlier) {
+    return detailsByGroupId.isEmpty()
+        && successorIds.equals(earlier.successorIds)
+        && adoption.equals(earlier.adoption)
+        && tableName.equals(earlier.tableName)
+        && hasResolvedInitialGaps == earlier.hasResolvedInitialGaps
+        && listGroupsWithId().equals(earlier.listGroupsWithId());
+  }
+
+  private List<GapGroup> listGroupsWithId() {
+    List<GapGroup> selected = new ArrayList<>(groups);
+    selected.removeIf(group -> group.id() == GapGroup.NO_ID);
+    return selected;
   }
 
   private GapSummary copySummary(List<GapGroup> newGroups, Map<Long, GroupDetails> newDetails) {

@@ -36,8 +36,14 @@ record CallRecorder(
           result != null
               && report.backup() == null
               && (row.latestReport == null || !row.latestReport.hasEvidenceOf(row.epoch));
+      boolean hasSameFindings =
+          result != null
+              && row.latestReport != null
+              && row.latestReport.hasFindingsOf(result, call);
       agent.hasMissingData |= !evidenceTable.recordReport(row, report, call);
-      if (result != null) {
+      if (hasSameFindings) {
+        findingPlanner.recordRound(call.agent(), row.viewShard);
+      } else if (result != null) {
         findingPlanner.recordResult(call.agent(), row.viewShard, result);
       }
     }
@@ -47,7 +53,10 @@ record CallRecorder(
     AgentState agent = rows.getAgent(call.agent());
     for (ProgressUpdate update : updates) {
       ViewShardRow row = findOwnedRow(update.viewShard());
-      agent.hasMissingData |= row != null && !evidenceTable.recordUpdate(row, update, call);
+      if (row != null) {
+        agent.hasMissingData |= !evidenceTable.recordUpdate(row, update, call);
+        findingPlanner.recordRound(call.agent(), row.viewShard);
+      }
     }
   }
 
@@ -75,7 +84,7 @@ record CallRecorder(
       }
     }
     agent.groups.keySet().retainAll(renewedIds);
-    findingPlanner.resumeDeferred(call.agent());
+    findingPlanner.resumeDeferred(call.agent(), call.responseNanos());
     return isComplete;
   }
 

@@ -18,7 +18,6 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +41,7 @@ final class FindingPlanner {
   private final FindingRestorer restorer = new FindingRestorer();
   private final CommandBacklog backlog = new CommandBacklog();
 
-  /** The view-shards whose findings may differ from their evidence, in round-robin order. */
-  private final SequencedSet<ViewShard> unreconciled = new LinkedHashSet<>();
+  private final ReconciliationQueue unreconciled = new ReconciliationQueue();
 
   /**
    * By owner, the view-shards for which a later date, round or offer may yield commands. All others
@@ -80,6 +78,15 @@ final class FindingPlanner {
     }
   }
 
+  /** Stands for {@link #recordResult} if the result has the same findings as the last. */
+  void recordRound(String owner, ViewShard viewShard) {
+    offers.recordRound(owner, viewShard);
+    Set<ViewShard> deferred = deferredByOwner.get(owner);
+    if (deferred != null && deferred.remove(viewShard)) {
+      resumeViewShard(owner, viewShard);
+    }
+  }
+
   /** See {@link FindingRestorer#recordGroups}. */
   boolean recordDetachedFindings(String agent, DetachedFindings detached) {
     recordReturnedFindings(detached.changed());
@@ -111,11 +118,11 @@ final class FindingPlanner {
   }
 
   /** Follows each response of {@code owner}. */
-  void resumeDeferred(String owner) {
+  void resumeDeferred(String owner, long nanos) {
+    offers.recordResponse(owner, nanos);
     Set<ViewShard> deferred = deferredByOwner.remove(owner);
     if (deferred != null) {
-      unreconciled.addAll(deferred);
-      deferred.forEach(viewShard -> markOffer(owner, viewShard));
+      deferred.forEach(viewShard -> resumeViewShard(owner, viewShard));
     }
   }
 
@@ -124,14 +131,15 @@ final class FindingPlanner {
         owner,
         getFindings(),
         viewShard -> {
-          deferViewShard(viewShard); // The offer may be lost, or not possible yet.
           Evidence evidence = findOwnerEvidence(viewShard);
-          return evidence == null
-                  || !TableMoves.planArchiving(
-                          getFindings().getOpenFindings(viewShard), evidence.result())
-                      .isEmpty()
-              ? null
-              : evidence.result();
+          if (evidence == null
+              || !TableMoves.planArchiving(
+                      getFindings().getOpenFindings(viewShard), evidence.result())
+                  .isEmpty()) {
+            deferViewShard(viewShard); // The offer is not possible yet.
+            return null;
+          }
+          return evidence.result();
         });
   }
 
@@ -229,25 +237,25 @@ final class FindingPlanner {
     long keyCount = 0;
     int freeByteCount = Batch.MAX_BYTE_COUNT;
     backlog.beginBatch();
-    for (int remaining = unreconciled.size();
-        remaining > 0
-            && freeByteCount >= Batch.MAX_COMMAND_BYTE_COUNT
-            && keyCount < MAX_BATCH_KEY_COUNT;
-        remaining--) {
-      ViewShard viewShard = unreconciled.removeFirst();
+    List<ViewShard> plannedViewShards = new ArrayList<>();
+    while (!unreconciled.isEmpty()
+        && freeByteCount >= Batch.MAX_COMMAND_BYTE_COUNT
+        && keyCount < MAX_BATCH_KEY_COUNT) {
+      ViewShard viewShard = unreconciled.removeNext();
       List<Command> planned =
           backlog.planCommands(
               viewShard,
               freeByteCount / Batch.MAX_COMMAND_BYTE_COUNT,
               () -> reconcileFindings(viewShard, allocator, timeMillis));
       if (commands.addAll(planned)) {
-        unreconciled.addLast(viewShard);
+        plannedViewShards.add(viewShard);
         for (Command command : planned) {
           keyCount += countKeys(command);
           freeByteCount -= Batch.estimateByteCount(command);
         }
       }
     }
+    plannedViewShards.forEach(unreconciled::add);
     backlog.endBatch(commands);
     plannedFindingId = Math.max(plannedFindingId, allocator.getLastId());
     return commands;
@@ -337,6 +345,11 @@ final class FindingPlanner {
           .computeIfAbsent(assignment.owner(), _ -> new LinkedHashSet<>())
           .add(viewShard);
     }
+  }
+
+  private void resumeViewShard(String owner, ViewShard viewShard) {
+    unreconciled.add(viewShard);
+    markOffer(owner, viewShard);
   }
 
   private void markOffer(String owner, ViewShard viewShard) {

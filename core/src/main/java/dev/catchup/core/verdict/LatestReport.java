@@ -123,6 +123,11 @@ final class LatestReport {
     resultFailure = Failure.extendFailure(resultFailure, target.findProblem(), requestNanos);
   }
 
+  /** Returns whether {@code later} matters to the findings as little as an update would. */
+  boolean hasFindingsOf(AuditResult later, Call call) {
+    return result != null && acceptsCall(call) && result.hasFindingsOf(later);
+  }
+
   private boolean acceptsCall(Call call) {
     return call.agent().equals(renewingAgent) && call.requestNanos() - getRequestNanos() >= 0;
   }

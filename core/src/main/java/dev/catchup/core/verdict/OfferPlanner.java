@@ -7,12 +7,15 @@ import dev.catchup.core.finding.FindingOffer;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Adoption;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.Round;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +29,28 @@ final class OfferPlanner {
 
   private static final int FINDING_BYTE_COUNT = 256;
 
-  /** A new result marks its view-shard again, so a lost offer is repeated. */
-  private final Map<String, SequencedSet<ViewShard>> viewShardsByOwner = new HashMap<>();
+  /**
+   * An offer is repeated once a later round lacks it, or after this time, since an idle view-shard
+   * has no rounds. A flood causes many calls in one round.
+   */
+  private static final long REPEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The findings that were offered, and the result that lacked them. */
+  private record OfferId(long keyRevision, long metadataRevision, Round round) {}
+
+  private record SentOffer(OfferId id, long nanos) {}
+
+  /** The offers to one owner. */
+  private static final class Offers {
+    final SequencedSet<ViewShard> due = new LinkedHashSet<>();
+
+    /** From the oldest to the newest, for {@link #REPEAT_INTERVAL_NANOS}. */
+    final SequencedMap<ViewShard, SentOffer> sent = new LinkedHashMap<>();
+
+    long responseNanos;
+  }
+
+  private final Map<String, Offers> offersByOwner = new HashMap<>();
 
   /**
    * Returns whether {@code result} stems from a gap table that has each key of the open findings,
@@ -45,7 +68,25 @@ final class OfferPlanner {
 
   void recordResult(String owner, ViewShard viewShard, AuditResult result, FindingTable findings) {
     if (needsOffer(result, viewShard, findings)) {
-      viewShardsByOwner.computeIfAbsent(owner, _ -> new LinkedHashSet<>()).add(viewShard);
+      getOffers(owner).due.add(viewShard);
+    }
+  }
+
+  /** Stands for {@link #recordResult} if the result has the same findings as the last. */
+  void recordRound(String owner, ViewShard viewShard) {
+    Offers own = getOffers(owner);
+    if (!own.sent.isEmpty() && own.sent.containsKey(viewShard)) {
+      own.due.add(viewShard);
+    }
+  }
+
+  /** Follows each response of {@code owner}, and repeats the offers that may have been lost. */
+  void recordResponse(String owner, long nanos) {
+    Offers own = getOffers(owner);
+    own.responseNanos = nanos;
+    while (!own.sent.isEmpty()
+        && nanos - own.sent.firstEntry().getValue().nanos() >= REPEAT_INTERVAL_NANOS) {
+      own.due.add(own.sent.pollFirstEntry().getKey());
     }
   }
 
@@ -54,13 +95,23 @@ final class OfferPlanner {
       String owner,
       FindingTable findings,
       Function<ViewShard, @Nullable AuditResult> resultFinder) {
-    SequencedSet<ViewShard> viewShards = viewShardsByOwner.get(owner);
+    Offers own = getOffers(owner);
     Map<ViewShard, FindingOffer> offers = new LinkedHashMap<>();
     long byteCount = 0;
-    while (viewShards != null && !viewShards.isEmpty() && byteCount < MAX_CALL_BYTE_COUNT) {
-      ViewShard viewShard = viewShards.removeFirst();
+    while (!own.due.isEmpty() && byteCount < MAX_CALL_BYTE_COUNT) {
+      ViewShard viewShard = own.due.removeFirst();
       AuditResult result = resultFinder.apply(viewShard);
-      if (result != null && needsOffer(result, viewShard, findings)) {
+      if (result == null || !needsOffer(result, viewShard, findings)) {
+        continue;
+      }
+      OfferId id =
+          new OfferId(
+              findings.getKeyRevision(viewShard),
+              findings.getMetadataRevision(viewShard),
+              result.round());
+      SentOffer sent = own.sent.get(viewShard);
+      if (sent == null || !sent.id().equals(id)) {
+        own.sent.putLast(viewShard, new SentOffer(id, own.responseNanos));
         FindingOffer offer =
             createOffer(viewShard, hasAllKeys(result, viewShard, findings), findings);
         offers.put(viewShard, offer);
@@ -73,6 +124,10 @@ final class OfferPlanner {
   static boolean needsOffer(AuditResult result, ViewShard viewShard, FindingTable findings) {
     return result.gaps().adoption().metadataRevision() != findings.getMetadataRevision(viewShard)
         || !hasAllKeys(result, viewShard, findings);
+  }
+
+  private Offers getOffers(String owner) {
+    return offersByOwner.computeIfAbsent(owner, _ -> new Offers());
   }
 
   private static FindingOffer createOffer(

@@ -68,6 +68,13 @@ final class StoredResult {
     return tableId == round.tableId() && roundNumber <= round.number();
   }
 
+  /** See {@link GapSummary#hasFindingsOf}. */
+  boolean hasFindingsOf(AuditResult later) {
+    return precedesRound(later.round())
+        && historyId.equals(later.progress().historyId())
+        && later.gaps().hasFindingsOf(gaps);
+  }
+
   void applyUpdate(ProgressUpdate update) {
     roundNumber = update.round().number();
     head = update.head();
