@@ -89,7 +89,16 @@ public final class ShardOutcome {
     }
   }
 
+  /** A failure that reports have shown, and when every monitor last had to be sent it. */
+  private record ShownFailure(Failure failure, long dueNanos) {}
+
   private record Membership(IdleGroup group, long idleSinceNanos) {}
+
+  /**
+   * An unchanged failure is repeated this often, for a monitor whose inventory has changed since.
+   * In an outage of many view-shards, monitors call far more often.
+   */
+  private static final long FAILURE_REPEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final String view;
   private final ShardId shard;
@@ -98,6 +107,7 @@ public final class ShardOutcome {
   private final Environment environment;
   private @Nullable Latest latest;
   private @Nullable Failure failure;
+  private @Nullable ShownFailure shownFailure;
   private long sourceScrubPeriodMillis;
   private @Nullable List<Long> savedGroupIds;
   private @Nullable Membership membership;
@@ -251,10 +261,12 @@ public final class ShardOutcome {
     applyGroupStamp();
     Failure shown = storeFailure != null ? storeFailure : failure;
     Latest present = latest;
-    if (present == null || shown != null) {
-      if (present != null) {
-        present.reportNanos = environment.readNanos(); // No update ends a failure.
-      }
+    if (present != null && shown != null) {
+      addFailure(collection, present, shown, schedule);
+      return;
+    }
+    shownFailure = null;
+    if (present == null) {
       collection.addReport(createReport(collection, shown, schedule));
       return;
     }
@@ -282,6 +294,20 @@ public final class ShardOutcome {
           () -> createRenewal(present),
           new ReportRenewal.Result(shard, present.resultId),
           hasNewResult || hasNewDate);
+    }
+  }
+
+  private void addFailure(
+      ReportCollection collection, Latest present, Failure shown, ScrubSchedule schedule) {
+    long nowNanos = environment.readNanos();
+    present.reportNanos = nowNanos; // No update ends a failure.
+    if (shownFailure == null
+        || !shownFailure.failure().equals(shown)
+        || nowNanos - shownFailure.dueNanos() >= FAILURE_REPEAT_NANOS) {
+      shownFailure = new ShownFailure(shown, nowNanos);
+    }
+    if (collection.isNew(shownFailure.dueNanos()) || collection.isNew(present.resultNanos)) {
+      collection.addReport(createReport(collection, shown, schedule));
     }
   }
 
