@@ -46,6 +46,9 @@ final class AgentPoller implements AutoCloseable {
   /** Bounds the mean rate of requests while findings keep changing. */
   private static final long MIN_MEAN_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** No finding waits for a follower, and each response visits all view-shards of its agent. */
+  private static final long MIN_FOLLOWER_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+
   /**
    * So many requests may follow each other at once, so that two close findings wait for nothing.
    */
@@ -188,7 +191,9 @@ final class AgentPoller implements AutoCloseable {
 
     private long sentNanos = EvidenceClock.SYSTEM.readNanos();
     private long maxHoldMillis;
-    private final RatePacer pacer = new RatePacer(MIN_MEAN_INTERVAL_NANOS, MAX_BURST_COUNT);
+    private final RatePacer leaderPacer = new RatePacer(MIN_MEAN_INTERVAL_NANOS, MAX_BURST_COUNT);
+    private final RatePacer followerPacer =
+        new RatePacer(MIN_FOLLOWER_INTERVAL_NANOS, MAX_BURST_COUNT);
     private boolean isEnded;
 
     synchronized void startCall() {
@@ -221,11 +226,12 @@ final class AgentPoller implements AutoCloseable {
         endStream(e);
         return;
       }
-      long nowNanos = System.nanoTime();
-      if (pacer.getDueNanos() - nowNanos <= 0) {
+      RatePacer pacer = context.isLeader().getAsBoolean() ? leaderPacer : followerPacer;
+      long delayNanos = pacer.getDueNanos() - System.nanoTime();
+      if (delayNanos <= 0) {
         sendRequest();
       } else {
-        scheduleTask(this::sendRequest, pacer.getDueNanos() - nowNanos);
+        scheduleTask(this::sendRequest, delayNanos);
       }
     }
 
@@ -249,7 +255,8 @@ final class AgentPoller implements AutoCloseable {
       if (isEnded) {
         return;
       }
-      pacer.recordEvent(System.nanoTime());
+      leaderPacer.recordEvent(System.nanoTime());
+      followerPacer.recordEvent(System.nanoTime());
       Timing present = Objects.requireNonNull(timing.get());
       // If asking for all reports has not helped, as during a move, they are not asked for at once.
       maxHoldMillis =
