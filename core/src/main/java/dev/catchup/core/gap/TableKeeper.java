@@ -92,10 +92,9 @@ public final class TableKeeper {
     boolean hasSettled = changeCount == lastChangeCount && changeCount != backupChangeCount;
     lastChangeCount = changeCount;
     OptionalLong settledVersion = table.findSettledVersion();
-    boolean isDue =
-        settledVersion.isPresent() && settledVersion.equals(backupSettledVersion)
-            ? nowNanos - backupNanos >= SETTLED_BACKUP_INTERVAL_NANOS
-            : hasSettled || nowNanos - backupNanos >= BACKUP_INTERVAL_NANOS;
+    boolean hasSameRows = settledVersion.isPresent() && settledVersion.equals(backupSettledVersion);
+    long intervalNanos = hasSameRows ? SETTLED_BACKUP_INTERVAL_NANOS : BACKUP_INTERVAL_NANOS;
+    boolean isDue = (hasSettled && !hasSameRows) || nowNanos - backupNanos >= intervalNanos;
     if (backup == null || isDue) {
       backupSettledVersion = settledVersion;
 
