@@ -11,6 +11,8 @@ import java.util.Map;
  * @param sampleCount the number of verdicts checked
  * @param longestUnfreshSeconds of any view-shard at any monitor, outside outages of its own links
  * @param detectionSeconds the time from damage until a client read its finding, by fault class
+ * @param detectionSecondsWithoutOutage the same, except for detections during which P2's clock
+ *     stopped
  */
 public record CheckResult(
     boolean passed,
@@ -21,6 +23,7 @@ public record CheckResult(
     double freshVerdictFraction,
     double longestUnfreshSeconds,
     Map<String, Distribution> detectionSeconds,
+    Map<String, Distribution> detectionSecondsWithoutOutage,
     Faults faults,
     List<Detection> detections) {
 

@@ -35,6 +35,7 @@ final class CheckerTest {
     assertThat(result.detectionSeconds().get("skip_contiguous"))
         .isEqualTo(new CheckResult.Distribution(1, 1.4, 1.4, 1.4));
     assertThat(result.detectionSeconds().get("engine_damage").count()).isEqualTo(1);
+    assertThat(result.detectionSecondsWithoutOutage()).isEqualTo(result.detectionSeconds());
   }
 
   @ParameterizedTest
@@ -87,6 +88,7 @@ final class CheckerTest {
 
     assertThat(result.violations()).isEmpty();
     assertThat(result.detectionSeconds().get("engine_damage").max()).isGreaterThan(80);
+    assertThat(result.detectionSecondsWithoutOutage().get("engine_damage").count()).isZero();
   }
 
   @ParameterizedTest

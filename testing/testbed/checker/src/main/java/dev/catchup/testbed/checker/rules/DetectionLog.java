@@ -5,6 +5,7 @@ import dev.catchup.testbed.checker.CheckResult.Distribution;
 import dev.catchup.testbed.checker.recording.WallClockOrigin;
 import dev.catchup.testbed.checker.truth.Gap;
 import dev.catchup.testbed.checker.truth.Limits;
+import dev.catchup.testbed.checker.truth.ViewShardTruth;
 import dev.catchup.testbed.common.events.RunEvent.FaultRequested;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -44,7 +45,12 @@ final class DetectionLog {
   }
 
   /** {@code delay} is that of the fault's slowest record, if the outcome is DETECTED. */
-  record FaultResult(FaultRequested request, String faultClass, Outcome outcome, Delay delay) {}
+  record FaultResult(
+      FaultRequested request,
+      String faultClass,
+      Outcome outcome,
+      Delay delay,
+      boolean overlapsOutage) {}
 
   DetectionLog(Set<Integer> firedFaultIds) {
     firedFaultIds.forEach(faultId -> outcomeByFaultId.put(faultId, Outcome.NO_GAP));
@@ -64,19 +70,20 @@ final class DetectionLog {
     }
   }
 
-  FaultResult getResult(FaultRequested request, boolean isContiguous) {
+  FaultResult getResult(FaultRequested request, ViewShardTruth truth) {
     String faultClass =
         switch (request.kind().toLowerCase(Locale.ROOT)) {
           case "skip_entry", "skip_delete", "skip_key", "crash_after_cursor", "advance_watermark" ->
-              isContiguous ? "skip_contiguous" : "skip_max_applied";
+              truth.isContiguous() ? "skip_contiguous" : "skip_max_applied";
           case "flip_stored_bit" -> "bit_flip";
           default -> "engine_damage";
         };
-    return new FaultResult(
-        request,
-        faultClass,
-        outcomeByFaultId.getOrDefault(request.faultId(), Outcome.NEVER_FIRED),
-        delayByFaultId.getOrDefault(request.faultId(), new Delay(0, 0)));
+    Outcome outcome = outcomeByFaultId.getOrDefault(request.faultId(), Outcome.NEVER_FIRED);
+    Delay delay = delayByFaultId.getOrDefault(request.faultId(), new Delay(0, 0));
+    boolean overlapsOutage =
+        outcome == Outcome.DETECTED
+            && truth.clockStops().overlaps(delay.damageTime(), delay.damageTime() + delay.nanos());
+    return new FaultResult(request, faultClass, outcome, delay, overlapsOutage);
   }
 
   static List<CheckResult.Detection> listDetections(

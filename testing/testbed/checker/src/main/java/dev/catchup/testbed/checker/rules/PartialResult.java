@@ -44,6 +44,8 @@ public record PartialResult(
         freshness.getFreshFraction(),
         parts.stream().mapToLong(PartialResult::longestUnfreshNanos).max().orElse(0) / 1e9,
         DetectionLog.summarizeDetectionTimes(results),
+        DetectionLog.summarizeDetectionTimes(
+            results.stream().filter(result -> !result.overlapsOutage()).toList()),
         DetectionLog.summarizeOutcomes(results, faultLog.getLoadStartTime()),
         DetectionLog.listDetections(results, manifest.origin()));
   }

@@ -101,7 +101,7 @@ public final class RunCheck {
         .checkFindings(manifest.recordingEndTime(), detections);
     faultsByShard.getOrDefault(shard, List.of()).stream()
         .filter(request -> request.view().equals(view.name()))
-        .forEach(request -> faultResults.add(detections.getResult(request, view.isContiguous())));
+        .forEach(request -> faultResults.add(detections.getResult(request, truth)));
     longestUnfreshNanos.accumulate(
         new FreshnessRule(truth, faultLog, reporter).checkReplies(replies));
     freshness.addReplies(truth, replies);

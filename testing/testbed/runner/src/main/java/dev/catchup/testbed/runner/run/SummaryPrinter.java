@@ -5,6 +5,7 @@ import dev.catchup.testbed.checker.Violation;
 import dev.catchup.testbed.runner.load.LoadResult;
 import java.io.PrintStream;
 import java.util.List;
+import java.util.Map;
 
 /** Prints a report for a terminal. */
 record SummaryPrinter(PrintStream output) {
@@ -43,14 +44,8 @@ record SummaryPrinter(PrintStream output) {
   }
 
   void printCheck(CheckResult check, List<Violation> violations, boolean hasPassed) {
-    output.printf("%n%-18s %8s %8s %8s %8s%n", "Detection (s)", "count", "p50", "p99", "max");
-    check
-        .detectionSeconds()
-        .forEach(
-            (faultClass, seconds) ->
-                output.printf(
-                    "%-18s %8d %8.2f %8.2f %8.2f%n",
-                    faultClass, seconds.count(), seconds.p50(), seconds.p99(), seconds.max()));
+    printDetections("Detection (s)", check.detectionSeconds());
+    printDetections("Without an outage", check.detectionSecondsWithoutOutage());
     output.printf("%nOutcomes of damaging faults: %s%n", check.faults().outcomeCounts());
     output.printf(
         "Verdicts: %d samples of %d view-shards, %.3f%% fresh, at most %.1f s in a row not%n",
@@ -63,6 +58,15 @@ record SummaryPrinter(PrintStream output) {
         .violationCounts()
         .forEach((rule, count) -> output.printf("%d violations of %s%n", count, rule));
     output.println(hasPassed ? "PASSED" : "FAILED");
+  }
+
+  private void printDetections(String title, Map<String, CheckResult.Distribution> secondsByClass) {
+    output.printf("%n%-18s %8s %8s %8s %8s%n", title, "count", "p50", "p99", "max");
+    secondsByClass.forEach(
+        (faultClass, seconds) ->
+            output.printf(
+                "%-18s %8d %8.2f %8.2f %8.2f%n",
+                faultClass, seconds.count(), seconds.p50(), seconds.p99(), seconds.max()));
   }
 
   private void printViolation(Violation violation) {
