@@ -1,0 +1,49 @@
+# The main job in a flood, with a slow machine, and through failures
+
+**Questions that one machine cannot answer.** At 100,000 writes/s the stores saturate 32 cores, so every stage looks like waiting for a CPU.
+
+1. When each role has its own cores and disk, where does the time of a flood go, and of `ledgerfield-failures.yaml`?
+2. Do the changes that follow from that meet the targets at the full rate, also with one slow source agent?
+
+All runs are model-run, with 2M initial records. [Where the time goes](where-time-goes.md) derives the limits and names the tools. One machine has 32 vCPUs. The separate ones are
+15 virtual machines with TLS: 8 cores for the coordinator and for each of three with a broker and its source agent, 4 for a monitor, and 5 for a copy host.
+
+## Before the changes
+
+These are single runs of the tree of `7a34c777`; the one of `ledgerfield-failures.yaml` on one machine also logged each read of the brokers' logs. **All four failed.**
+
+| | Flood, one machine | Flood, separate | With failures, one machine | With failures, separate | Limit |
+|---|---|---|---|---|---|
+| Damaged record, p50 / p99 (s) | 2.5 / 12.5 | 5.5 / 35 | 0.89 / 10.2 | 0.80 / 5.4 | 0.25 / 0.5 |
+| Skip under `max_applied`, p50 / p99 (s) | 50 / 60 | 54 / 86 | 46 / 72 | 46 / 60 | 45.5 |
+| 300,000 skips in a row | Never all named | Never all named | | | |
+| Late gaps; late closures | 418; 595 | 26,322; 19,267 | None | None | |
+| Fresh verdicts (%) | 87.1 | 15.9 | 87.7 | 85.5 | |
+| Not fresh: failed requests; over 5 s old; `scrub_overdue` | 773,042; 169,315; 0 | 2,669,844; 70,206; 0 | 0; 538,527; 339,237 | 634,952; 8; 0 | |
+| CPU seconds: source agents, copy agents, monitors | 890, 1,258, 431 | 886, 1,688, 679 | 1,203, 927, 299 | 1,478, 968, 293 | 161; 131 with failures |
+| Sent by copy agents (GB) | 5.7 | 12.5 | 1.7 | 1.5 | |
+
+The coordinator of the separate machines lost 56 to 58% of its time to its host, and its requests failed before the load had begun. So those two fractions of fresh verdicts say nothing about the product.
+
+| Median machine (%) | Computing | Kernel | Disk wait | Stolen | Idle |
+|---|---|---|---|---|---|
+| One machine: flood; with failures | 76; 76 | 15; 14 | 1; 1 | 2; 6 | 6; 4 |
+| Flood: broker and source agent; copy host; monitor | 31; 38; 20 | 21; 11; 11 | 0; 0; 0 | 5; 16; 28 | 42; 32; 40 |
+| With failures: the same | 41; 33; 11 | 24; 8; 7 | 1; 0; 0 | 5; 5; 17 | 25; 51; 64 |
+
+| Stage with failures (ms): p50 / p90 / p99 / max | One machine | Separate |
+|---|---|---|
+| First read of a host's stores | 5,224 / 12,556 / 12,620 / 12,620 | 2,998 / 6,738 / 8,673 / 8,673 |
+| Until the copy is read | 91 / 802 / 5,590 / 22,234 | 42 / 218 / 790 / 9,359 |
+| First round | 353 / 1,151 / 2,735 / 23,513 | 227 / 371 / 707 / 6,019 |
+| Confirmation | 60 / 295 / 1,100 / 3,414 | 33 / 114 / 178 / 995 |
+| Report to the leader | 39 / 120 / 612 / 1,557 | 67 / 114 / 481 / 1,533 |
+| Commit | 34 / 76 / 162 / 547 | 16 / 54 / 202 / 431 |
+| Until the client's read | 166 / 388 / 608 / 1,022 | 316 / 679 / 1,316 / 1,787 |
+
+**Why the last were last.**
+
+- **One machine is busy.** The agents' threads waited for a CPU three to five times as long as they ran, so they need less to do.
+- **A fault.** Eleven of the slowest 1% were the same shards in both runs with failures, and began within 7 s of the broker's kill.
+- **More work.** In the flood, the copy agents' busiest thread was `reports` (243 s), and the monitors' was gRPC (282 s, against 83 s with failures).
+- **A slower machine.** One source machine lost 30% of its time in the flood, and about 5,500 view-shards were `UNKNOWN` from the repair until the load ended.
