@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param view null if the kind takes no view, or if the fault applies to every view
  * @param count null if absent: {@code repair} and {@code set_rate} then have no limit
  * @param duration null if the effect lasts until the end of the run
+ * @param cpuFraction null unless a {@code pause} leaves the node some CPU time
  */
 public record Fault(
     int line,
@@ -30,6 +31,7 @@ public record Fault(
     @Nullable Duration age,
     @Nullable Duration offset,
     @Nullable Double writesPerSecond,
+    @Nullable Double cpuFraction,
     PartitionScope from) {
   /** The fault fires {@code times} times in all, {@code every} apart. */
   public record Repeat(Duration every, int times) {

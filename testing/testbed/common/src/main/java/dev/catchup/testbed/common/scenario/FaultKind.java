@@ -27,7 +27,7 @@ public enum FaultKind {
   SOURCE_FAILOVER("", "shard view count pick"),
   MOVE_SHARD("view shard target", ""),
   KILL("target", "duration"),
-  PAUSE("target", "duration"),
+  PAUSE("target", "duration cpu_fraction"),
   PARTITION("target", "duration from"),
   WIPE_DISK("target", "duration"),
   RESTORE_OLD_DISK("target age", "duration"),

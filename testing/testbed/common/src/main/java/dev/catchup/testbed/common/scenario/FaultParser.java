@@ -57,6 +57,7 @@ final class FaultParser {
                 .findField("writes_per_second")
                 .map(field -> field.asDouble(0, ScenarioParser.MAX_RATE))
                 .orElse(null),
+            fields.findField("cpu_fraction").map(field -> field.asDouble(0, 1)).orElse(null),
             fields
                 .findField("from")
                 .map(field -> field.asEnum(PartitionScope.class))

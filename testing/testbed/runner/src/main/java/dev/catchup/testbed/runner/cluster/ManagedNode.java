@@ -66,6 +66,15 @@ public final class ManagedNode {
     }
   }
 
+  /** See {@link NodeProcess#limitCpu}. A restart ends the limit. */
+  public synchronized void limitCpu(@Nullable Double fraction)
+      throws IOException, InterruptedException {
+    NodeProcess currentProcess = process;
+    if (currentProcess != null) {
+      currentProcess.limitCpu(fraction);
+    }
+  }
+
   private void signalPause(boolean isPaused) throws IOException, InterruptedException {
     NodeProcess currentProcess = process;
     if (currentProcess != null) {

@@ -69,9 +69,16 @@ final class NodeFaults {
   }
 
   void pauseTargets(Firing firing) throws IOException, InterruptedException {
+    Double cpuFraction = firing.fault().cpuFraction();
     for (Node node : resolveTargets(firing)) {
-      pauseNode(node);
-      context.scheduleUndo(firing, () -> resumeNode(node));
+      if (cpuFraction == null) {
+        pauseNode(node);
+        context.scheduleUndo(firing, () -> resumeNode(node));
+      } else {
+        // A slow node is no outage, so it excuses no verdict.
+        cluster.getNode(node).limitCpu(cpuFraction);
+        context.scheduleUndo(firing, () -> cluster.getNode(node).limitCpu(null));
+      }
     }
   }
 

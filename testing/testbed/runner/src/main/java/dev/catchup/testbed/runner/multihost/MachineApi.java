@@ -44,6 +44,7 @@ final class MachineApi {
     KILL,
     PAUSE,
     RESUME,
+    LIMIT_CPU,
     DUMP_THREADS
   }
 
@@ -73,8 +74,12 @@ final class MachineApi {
   /** {@code offsetsByCopyHost} converts the times of each copy host's journals, by node index. */
   record CheckRequest(CheckTask task, Map<Integer, ClockOffset.Bounds> offsetsByCopyHost) {}
 
-  /** {@code credentials} accompany the start of an agent or a monitor. */
-  record NodeRequest(Node node, Action action, @Nullable Credentials credentials) {}
+  /**
+   * {@code credentials} accompany the start of an agent or a monitor. {@code LIMIT_CPU} without
+   * {@code cpuFraction} ends a limit.
+   */
+  record NodeRequest(
+      Node node, Action action, @Nullable Credentials credentials, @Nullable Double cpuFraction) {}
 
   /**
    * The state of one machine.

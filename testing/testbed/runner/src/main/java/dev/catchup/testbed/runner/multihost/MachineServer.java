@@ -140,6 +140,8 @@ public final class MachineServer {
       process.killProcess();
     } else if (request.action() == MachineApi.Action.DUMP_THREADS) {
       process.requestThreadDump();
+    } else if (request.action() == MachineApi.Action.LIMIT_CPU) {
+      process.limitCpu(request.cpuFraction());
     } else if (request.action() != MachineApi.Action.START) {
       process.setPaused(request.action() == MachineApi.Action.PAUSE);
     }

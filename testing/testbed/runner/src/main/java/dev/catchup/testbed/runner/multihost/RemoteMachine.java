@@ -92,7 +92,11 @@ final class RemoteMachine {
   }
 
   private void sendAction(Node node, Action action) throws IOException, InterruptedException {
-    MachineApi.NodeRequest request = createRequest(node, action);
+    sendRequest(createRequest(node, action));
+  }
+
+  private void sendRequest(MachineApi.NodeRequest request)
+      throws IOException, InterruptedException {
     Concurrency.waitUntil(
         client.baseUrl() + " is reachable",
         UNREACHABLE_TIMEOUT,
@@ -112,7 +116,8 @@ final class RemoteMachine {
     return new MachineApi.NodeRequest(
         node,
         action,
-        action == Action.START && !isStore ? Credentials.readFiles(securityDirectory, node) : null);
+        action == Action.START && !isStore ? Credentials.readFiles(securityDirectory, node) : null,
+        null);
   }
 
   List<Map<String, RoleUsage>> listUsage() {
@@ -182,6 +187,11 @@ final class RemoteMachine {
     @Override
     public void setPaused(boolean isPaused) throws IOException, InterruptedException {
       sendAction(node, isPaused ? Action.PAUSE : Action.RESUME);
+    }
+
+    @Override
+    public void limitCpu(@Nullable Double fraction) throws IOException, InterruptedException {
+      sendRequest(new MachineApi.NodeRequest(node, Action.LIMIT_CPU, null, fraction));
     }
 
     @Override

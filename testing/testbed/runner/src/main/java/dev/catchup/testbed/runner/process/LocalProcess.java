@@ -4,10 +4,21 @@ import dev.catchup.testbed.runner.support.Commands;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A process that a {@link NodeLauncher} started. */
-public record LocalProcess(Process process, Path logFile) implements NodeProcess {
+public final class LocalProcess implements NodeProcess {
   private static final int LOG_EXCERPT_LINE_COUNT = 8;
+
+  private final Process process;
+  private final Path logFile;
+  private @Nullable CpuLimiter limiter;
+  private boolean isPaused;
+
+  LocalProcess(Process process, Path logFile) {
+    this.process = process;
+    this.logFile = logFile;
+  }
 
   @Override
   public Optional<Long> findPid() {
@@ -38,8 +49,21 @@ public record LocalProcess(Process process, Path logFile) implements NodeProcess
   }
 
   @Override
-  public void setPaused(boolean isPaused) throws IOException, InterruptedException {
+  public synchronized void setPaused(boolean newIsPaused) throws IOException, InterruptedException {
+    isPaused = newIsPaused;
+    if (limiter != null) {
+      limiter.setPaused(isPaused);
+    }
     sendSignal(isPaused ? "STOP" : "CONT");
+  }
+
+  @Override
+  public synchronized void limitCpu(@Nullable Double fraction)
+      throws IOException, InterruptedException {
+    if (limiter != null) {
+      limiter.endLimit();
+    }
+    limiter = fraction == null ? null : new CpuLimiter(process, fraction, isPaused);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.catchup.testbed.runner.process;
 
 import java.io.IOException;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The running program of one node. */
 public interface NodeProcess {
@@ -18,6 +19,12 @@ public interface NodeProcess {
 
   /** Sends SIGSTOP or SIGCONT. */
   void setPaused(boolean isPaused) throws IOException, InterruptedException;
+
+  /**
+   * Measures the process's CPU use for 10 s, and then holds it to {@code fraction} of that. Null
+   * ends the limit.
+   */
+  void limitCpu(@Nullable Double fraction) throws IOException, InterruptedException;
 
   /** Makes the JVM write the stacks of its threads to its log. */
   void requestThreadDump() throws IOException, InterruptedException;
