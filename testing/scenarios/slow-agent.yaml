@@ -17,4 +17,4 @@ faults:
   - {at: 10s, kind: skip_entry, view: search, shard: 0, pick: cold, repeat: {every: 5s, times: 44}}
   - {at: 10s, kind: skip_entry, view: listing, shard: random, pick: cold, repeat: {every: 500ms, times: 400}}
   - {at: 10s, kind: corrupt_record, view: permissions, shard: random, pick: cold, repeat: {every: 250ms, times: 880}}
-  - {at: 50s, kind: pause, target: "source_agent:0", cpu_fraction: 0.33, duration: 130s}
+  - {at: 50s, kind: pause, target: "source_agent:5", cpu_fraction: 0.33, duration: 130s}

@@ -139,6 +139,9 @@ public final class AuditStream {
                     "its file gives the source another address than the copy agent's"));
       }
       switch (route) {
+        case RoundRouter.Target target when request.hasProbedDelay() ->
+            TakeoverProbe.answerProbe(
+                new RoundCall(this, target, key, request, arrivalNanos, snapshotNanos));
         case RoundRouter.Target target ->
             callsByLoop
                 .computeIfAbsent(target.shard().getLoop(), _ -> new ArrayList<>())

@@ -254,6 +254,17 @@ final class AuditedView implements ViewChecks {
     return replica.isReaderActive(shard, SILENCE_TIMEOUT);
   }
 
+  @Override
+  public boolean isStarved() {
+    return replica.getStallMeter().isStarved();
+  }
+
+  @Override
+  public boolean permitsTakeover(ShardId shard, boolean isPeerStarved) {
+    return replica.getProblem() == null
+        && replica.getSpareCapacity().permitsTakeover(shard, isPeerStarved);
+  }
+
   /** A key of any shard can refute a copy's rule. */
   @Override
   public boolean permitsRenewal() {

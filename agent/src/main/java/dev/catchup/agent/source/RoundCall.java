@@ -5,13 +5,18 @@ import dev.catchup.core.round.SourceMessage.Refusal;
 import dev.catchup.core.round.SourceMessage.Restart;
 import dev.catchup.protocol.AuditCodec;
 import dev.catchup.protocol.v1.CopyMessageProto;
+import dev.catchup.protocol.v1.RoundDelay;
 import dev.catchup.protocol.v1.RoundReply;
 import dev.catchup.protocol.v1.RoundRequest;
 import dev.catchup.spi.Positions;
+import java.time.Duration;
 import java.util.List;
 
 /** One request of an {@link AuditStream}, from its arrival until its reply no longer holds. */
 final class RoundCall {
+  /** Rounds that all take this long leave a verdict up to 4 s old. */
+  static final long LATE_NANOS = Duration.ofMillis(1_500).toNanos();
+
   private final AuditStream stream;
   private final ShardHandle shard;
 
@@ -26,6 +31,9 @@ final class RoundCall {
   private final long snapshotNanos;
   private volatile RoundRequest request;
   private volatile boolean isEnded;
+
+  /** Whether the evaluation has begun within {@link #LATE_NANOS}. Confined to the shard's loop. */
+  private boolean hasBegunInTime;
 
   /** The head of the evaluation, once the call is idle. */
   private volatile long idleHead = Positions.NONE;
@@ -105,7 +113,16 @@ final class RoundCall {
     return !isEnded && !stream.isClosed();
   }
 
+  void recordEvaluationStart() {
+    hasBegunInTime = !isLate();
+  }
+
+  void sendProbeReply(RoundReply.Builder reply) {
+    stream.addReply(reply.setId(getId()), arrivalNanos, null);
+  }
+
   void sendReply(RoundReply.Builder reply) {
+    reply.setDelay(classifyDelay());
     boolean isUrgent = request.getIsUrgent() || !reply.getMessage().hasEvaluation();
     stream.addReply(reply.setId(getId()), arrivalNanos, isUrgent ? shard.getLoop() : null);
   }
@@ -120,7 +137,7 @@ final class RoundCall {
   void sendIdleReply(RoundReply.Builder reply, long head) {
     idleHead = head;
     request = RoundRequest.getDefaultInstance();
-    stream.addIdleReply(this, reply.setId(getId()).setIsIdle(true));
+    stream.addIdleReply(this, reply.setId(getId()).setIsIdle(true).setDelay(classifyDelay()));
   }
 
   /** Tells the copy agent that the idle reply may no longer hold. */
@@ -141,6 +158,21 @@ final class RoundCall {
     } else {
       sendReply(RoundReply.newBuilder().setMessage(AuditCodec.encodeSourceMessage(new Restart())));
     }
+  }
+
+  /** A long evaluation would take as long on any agent that is not starved. */
+  private RoundDelay classifyDelay() {
+    if (!isLate()) {
+      return RoundDelay.ROUND_DELAY_NONE;
+    }
+    if (checks.isStarved()) {
+      return RoundDelay.ROUND_DELAY_STARVED;
+    }
+    return hasBegunInTime ? RoundDelay.ROUND_DELAY_NONE : RoundDelay.ROUND_DELAY_READER;
+  }
+
+  private boolean isLate() {
+    return shard.getContext().environment().readNanos() - arrivalNanos >= LATE_NANOS;
   }
 
   private void openRound(ShardState state) {

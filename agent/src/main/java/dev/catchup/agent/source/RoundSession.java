@@ -133,7 +133,7 @@ final class RoundSession {
     return CHECK_INTERVAL;
   }
 
-  /** A reader that is only behind keeps the round, since a failover would add load. */
+  /** A reader that is only behind keeps the round, until a peer has shown that it is current. */
   private void checkReader(Round current) {
     // After a pause of the whole process, the timer runs before the reader has had its turn.
     boolean isSilent = !current.call.getChecks().isReaderActive(shard.getHandle().getId());
@@ -315,6 +315,7 @@ final class RoundSession {
   private void beginEvaluation(Round current, Function<AuditSession, RoundTask> taskFactory) {
     current.phase = Phase.EVALUATING;
     current.isOutdated = false;
+    current.call.recordEvaluationStart();
     shard.getRounds().recordEvaluationStart();
     long requiredPosition = getAudit().getRequiredPosition();
     runStep(current, taskFactory.apply(getAudit()), requiredPosition);

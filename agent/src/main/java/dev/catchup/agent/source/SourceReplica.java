@@ -110,6 +110,8 @@ final class SourceReplica implements AutoCloseable {
   private final SourceFollowers followers;
   private final PeerExchange exchange;
   private final Standby standby;
+  private final StallMeter stallMeter;
+  private final SpareCapacity spareCapacity;
   private final ProjectionBuilder builder;
   private final HistoryTrimmer trimmer;
   private final DeleteSweeper sweeper;
@@ -152,6 +154,13 @@ final class SourceReplica implements AutoCloseable {
     standby =
         new Standby(
             shards, exchange::readFingerprints, exchange::isFollowedBy, context.environment());
+    stallMeter = new StallMeter(threads.getTimerLoop(), context.environment());
+    spareCapacity =
+        new SpareCapacity(
+            stallMeter::isStarved,
+            () -> shards.values().stream().filter(shard -> !standby.hasPeer(shard.getId())),
+            this::getServerName,
+            context.environment());
 
     String readerName = cluster.formatReaderName(agent.name());
     SourceFollower.Settings settings =
@@ -237,6 +246,7 @@ final class SourceReplica implements AutoCloseable {
   void start() {
     exchange.start();
     standby.start();
+    stallMeter.start();
     followers.start();
     checkpoints.start();
     builder.start();
@@ -294,6 +304,14 @@ final class SourceReplica implements AutoCloseable {
     return exchange;
   }
 
+  StallMeter getStallMeter() {
+    return stallMeter;
+  }
+
+  SpareCapacity getSpareCapacity() {
+    return spareCapacity;
+  }
+
   /** See {@link ProjectionBuilder#describeBuild}. */
   Problem describeBuild(ShardId shard) {
     return builder.describeBuild(shard);
@@ -331,6 +349,7 @@ final class SourceReplica implements AutoCloseable {
     builder.close();
     followers.close();
     standby.close();
+    stallMeter.close();
     exchange.close();
     checkpoints.close();
     ShardHandle.runAll(shards.values(), ShardState::close);
@@ -349,6 +368,11 @@ final class SourceReplica implements AutoCloseable {
                 .distinct(),
             needsCommitOrders ? Stream.of(ProjectionLayout.COMMIT_ORDER) : Stream.empty())
         .toList();
+  }
+
+  private String getServerName(ShardId shard) {
+    SourceServer server = servers.serversByNumber().get(shard.number());
+    return server == null ? "" : server.name();
   }
 
   private LocalShard shareShard(ShardHandle shard) {

@@ -47,8 +47,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Follows the preferred agent of each shard for which this agent is a standby, so that the source
  * is read and parsed once. Whenever that fails, this agent's own reader continues at the last head
- * from the peer. A peer that is only behind is no failure, since a second reader would add load.
- * See journal/following-standby.md. Thread-safe.
+ * from the peer. A peer that is only behind is no failure; {@link TakeoverProbe} may end that
+ * following. See journal/following-standby.md. Thread-safe.
  */
 final class Standby implements AutoCloseable {
   /** A shard whose reader is suspended. */
@@ -122,6 +122,11 @@ final class Standby implements AutoCloseable {
   void setPeers(Map<Integer, NodeAddress> newPeersByNumber) {
     peersByNumber = newPeersByNumber;
     stopCount.incrementAndGet();
+  }
+
+  /** Returns whether another agent is the preferred one of {@code shard}. */
+  boolean hasPeer(ShardId shard) {
+    return peersByNumber.containsKey(shard.number());
   }
 
   void start() {

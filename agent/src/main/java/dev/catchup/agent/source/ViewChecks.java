@@ -52,6 +52,12 @@ public interface ViewChecks {
   /** Returns whether the reader of {@code shard} has lately delivered anything, of any shard. */
   boolean isReaderActive(ShardId shard);
 
+  /** See {@link StallMeter}. May be called on any thread. */
+  boolean isStarved();
+
+  /** See {@link SpareCapacity}. May be called on any thread. */
+  boolean permitsTakeover(ShardId shard, boolean isPeerStarved);
+
   /** Returns whether these checks would give an unchanged shard the same reply again. */
   boolean permitsRenewal();
 }

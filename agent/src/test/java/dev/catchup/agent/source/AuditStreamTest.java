@@ -20,6 +20,7 @@ import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.ChunkPool;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.protocol.v1.CopyFrame;
+import dev.catchup.protocol.v1.RoundDelay;
 import dev.catchup.protocol.v1.RoundReply;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.ShardId;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two shards on one loop, in virtual time. Their copies hold no record. */
@@ -128,6 +130,22 @@ class AuditStreamTest {
     appendEntry(FIRST, timestampMillis);
     readHead(FIRST);
     assertThat(copy.acceptEvaluation(id).progress().lag().millis()).isEqualTo(TICK.toMillis());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1400, 0, true, ROUND_DELAY_NONE",
+    "1500, 0, false, ROUND_DELAY_READER",
+    "0, 5000, false, ROUND_DELAY_NONE",
+    "0, 1500, true, ROUND_DELAY_STARVED"
+  })
+  void statesWhyRoundIsLate(long headMillis, long stepMillis, boolean isStarved, RoundDelay delay) {
+    client.isStarved = isStarved;
+    long id = startFlood(Duration.ofMillis(headMillis));
+    loop.advanceTime(Duration.ofMillis(stepMillis));
+    loop.runSteps();
+
+    assertThat(client.listReplies(id).getLast().getDelay()).isEqualTo(delay);
   }
 
   @Test
@@ -425,12 +443,17 @@ class AuditStreamTest {
 
   /** Returns the ID of a round, after its first step, in which the copy has skipped every entry. */
   private long startFlood() {
+    return startFlood(Duration.ZERO);
+  }
+
+  private long startFlood(Duration headDelay) {
     copy.runRound();
     for (int count = 0; count < GAP_COUNT; count++) {
       appendEntry(FIRST, 0);
     }
     copy.session.setWatermark(GAP_COUNT - 1);
     long id = copy.sendSnapshot();
+    loop.advanceTime(headDelay);
     readHead(FIRST);
     assertThat(client.findReply(id)).isNull();
     return id;
@@ -462,7 +485,7 @@ class AuditStreamTest {
     return new KeyId(SplitMix64.getOutput(number, 1), SplitMix64.getOutput(number, 2));
   }
 
-  private static SourceShard createRecords() {
+  static SourceShard createRecords() {
     long chunkByteCount = ChangeHistory.computeChunkByteCount(1, 256);
     ChunkPool pool =
         new ChunkPool(

@@ -17,6 +17,7 @@ import dev.catchup.protocol.AuditCodec;
 import dev.catchup.protocol.ProtocolVersion;
 import dev.catchup.protocol.v1.CopyFrame;
 import dev.catchup.protocol.v1.CopySnapshotProto;
+import dev.catchup.protocol.v1.RoundDelay;
 import dev.catchup.protocol.v1.RoundReply;
 import dev.catchup.protocol.v1.RoundRequest;
 import dev.catchup.protocol.v1.RoundRequests;
@@ -37,6 +38,8 @@ final class TestStream implements ViewChecks {
   final AuditStream stream;
   boolean isReaderActive = true;
   boolean permitsRenewal = true;
+  boolean isStarved;
+  boolean permitsTakeover = true;
   private long lastId;
 
   TestStream(Function<ShardId, ShardHandle> shards, Environment environment, EventLoop loop) {
@@ -63,6 +66,21 @@ final class TestStream implements ViewChecks {
         .setTable(shard.table())
         .setShard(shard.number())
         .setMessage(AuditCodec.encodeCopyMessage(message));
+    stream.acceptFrame(
+        createFrame()
+            .addRounds(RoundRequests.newBuilder().setView(view).addRequests(request))
+            .build());
+    return lastId;
+  }
+
+  /** Returns the ID of the probe. */
+  long sendProbe(String view, ShardId shard) {
+    RoundRequest.Builder request =
+        RoundRequest.newBuilder()
+            .setId(++lastId)
+            .setTable(shard.table())
+            .setShard(shard.number())
+            .setProbedDelay(RoundDelay.ROUND_DELAY_STARVED);
     stream.acceptFrame(
         createFrame()
             .addRounds(RoundRequests.newBuilder().setView(view).addRequests(request))
@@ -126,6 +144,16 @@ final class TestStream implements ViewChecks {
   @Override
   public boolean isReaderActive(ShardId shard) {
     return isReaderActive;
+  }
+
+  @Override
+  public boolean isStarved() {
+    return isStarved;
+  }
+
+  @Override
+  public boolean permitsTakeover(ShardId shard, boolean isPeerStarved) {
+    return permitsTakeover;
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.catchup.simulation.engine.Node;
 import dev.catchup.simulation.engine.Parameters;
 import dev.catchup.simulation.engine.Scheduler;
 import dev.catchup.simulation.node.Cluster;
+import dev.catchup.simulation.node.SourceAgentNode;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -28,6 +29,9 @@ final class Simulation {
     }
   }
 
+  /** The seeds from this one on also slow source agents down. */
+  static final long FIRST_SLOW_AGENT_SEED = 500_000_000;
+
   /** The seeds from this one on run a {@link JoinSimulation}. */
   static final long FIRST_JOIN_SEED = 1_000_000_000;
 
@@ -37,12 +41,14 @@ final class Simulation {
   private static final long DETECTION_PHASE_MILLIS = 65_000;
 
   private final SplittableRandom random;
+  private final boolean hasSlowAgents;
   private final Scheduler scheduler;
   private final World world;
 
   private Simulation(long seed, Scheduler scheduler) {
     this.scheduler = scheduler;
     random = new SplittableRandom(seed);
+    hasSlowAgents = seed >= FIRST_SLOW_AGENT_SEED;
     world = new World(scheduler, random, Parameters.drawParameters(random));
   }
 
@@ -99,6 +105,9 @@ final class Simulation {
     startCluster(world.cluster);
     scheduleFaults(random.nextInt(9), world.dataFaults::injectFault);
     scheduleFaults(random.nextInt(1 << random.nextInt(1, 5)), world.nodeFaults::injectFault);
+    if (hasSlowAgents) {
+      world.cluster.sourceAgents.forEach(this::scheduleSlowPeriod);
+    }
     world.advanceTime(FAULT_PHASE_MILLIS + 1_000);
     scheduler.runUntil(RECOVERY_TIMEOUT_MILLIS, world.checker::isAuditing);
     Invariant.LIVENESS_AUDIT_RESUMES.check(
@@ -116,6 +125,16 @@ final class Simulation {
     for (Node node : cluster.listNodes()) {
       scheduler.schedule(
           random.nextBoolean() ? 0 : random.nextLong(START_PHASE_MILLIS), node::start);
+    }
+  }
+
+  private void scheduleSlowPeriod(SourceAgentNode agent) {
+    long startMillis = random.nextLong(FAULT_PHASE_MILLIS / 2);
+    long durationMillis = random.nextLong(FAULT_PHASE_MILLIS - startMillis);
+    long delayMillis = random.nextLong(500, 8_000);
+    if (random.nextInt(3) > 0) {
+      scheduler.schedule(
+          startMillis, () -> world.nodeFaults.slowDownAgent(agent, delayMillis, durationMillis));
     }
   }
 

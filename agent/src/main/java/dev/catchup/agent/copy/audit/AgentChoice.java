@@ -27,6 +27,14 @@ final class AgentChoice {
   private int failedReturnCount;
   private int refusalCount;
 
+  /** Whether a peer has taken over from the preferred agent, and no return has followed. */
+  private boolean isPreferredAgentSlow;
+
+  /** The takeovers in a row that have soon followed a return, the last at {@link #returnNanos}. */
+  private int relapseCount;
+
+  private @Nullable Long returnNanos;
+
   /** {@code agents} is not empty, and begins with the preferred one. */
   AgentChoice(List<NodeAddress> agents, Function<NodeAddress, StoreLink> linkOpener) {
     this.agents = agents;
@@ -51,7 +59,27 @@ final class AgentChoice {
       index = agents.indexOf(link.getAgent());
       failoverNanos = nowNanos;
       failedReturnCount = 0;
+      isPreferredAgentSlow = false;
     }
+  }
+
+  NodeAddress getPreferredAgent() {
+    return agents.getFirst();
+  }
+
+  boolean isPreferredAgentSlow() {
+    return isPreferredAgentSlow;
+  }
+
+  StoreLink openLink(NodeAddress agent) {
+    return linkOpener.apply(agent);
+  }
+
+  /** Returns another agent, in turn by {@code attemptCount}, or null. Opens their links. */
+  @Nullable NodeAddress findConnectedPeer(int attemptCount) {
+    List<NodeAddress> peers =
+        listAgents().stream().skip(1).filter(agent -> openLink(agent).isConnected()).toList();
+    return peers.isEmpty() ? null : peers.get(attemptCount % peers.size());
   }
 
   boolean isAway() {
@@ -100,21 +128,38 @@ final class AgentChoice {
 
   /** Returns whether to go back to the preferred agent, so that the others can follow it. */
   boolean isReturnDue(long nowNanos, long roundIntervalNanos) {
-    long delayNanos =
-        (roundIntervalNanos * RETURN_DELAY_ROUND_COUNT)
-            << Math.min(failedReturnCount, MAX_RETURN_DELAY_DOUBLING_COUNT);
     return index != 0
-        && nowNanos - failoverNanos >= delayNanos
+        && nowNanos - failoverNanos >= computeReturnDelayNanos(roundIntervalNanos)
         && linkOpener.apply(agents.getFirst()).isConnected();
   }
 
-  void returnToPreferredAgent() {
-    selectAgent(0);
-    failedReturnCount++;
+  /** Leaves an agent that has not failed. A reload may have removed {@code agent}. */
+  void moveTo(NodeAddress agent, long nowNanos, long roundIntervalNanos) {
+    int newIndex = Math.max(0, agents.indexOf(agent));
+    if (newIndex == 0) {
+      returnNanos = nowNanos;
+      failedReturnCount++;
+    } else if (index == 0) {
+      // An agent may be current only while it has no rounds.
+      boolean isRelapse =
+          returnNanos != null
+              && nowNanos - returnNanos < computeReturnDelayNanos(roundIntervalNanos);
+      relapseCount = isRelapse ? relapseCount + 1 : 0;
+      isPreferredAgentSlow = true;
+      failoverNanos = nowNanos;
+    }
+    selectAgent(newIndex);
+  }
+
+  private long computeReturnDelayNanos(long roundIntervalNanos) {
+    int count = Math.max(failedReturnCount, isPreferredAgentSlow ? relapseCount : 0);
+    return (roundIntervalNanos * RETURN_DELAY_ROUND_COUNT)
+        << Math.min(count, MAX_RETURN_DELAY_DOUBLING_COUNT);
   }
 
   private void selectAgent(int newIndex) {
     index = newIndex;
+    isPreferredAgentSlow &= index != 0;
     link = linkOpener.apply(agents.get(index));
   }
 

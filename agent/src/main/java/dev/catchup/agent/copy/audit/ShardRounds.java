@@ -58,6 +58,7 @@ final class ShardRounds {
   private final IdleCheck idleCheck;
   private final RebuildBackoff backoff = new RebuildBackoff();
   private final AgentChoice agents;
+  private final Takeover takeover;
   private final RoundSchedule schedule;
   private Phase phase = RETRYING;
 
@@ -69,6 +70,7 @@ final class ShardRounds {
     this.agents = agents;
     this.context = context;
     idleCheck = new IdleCheck(shard);
+    takeover = new Takeover(shard, agents, context);
     schedule = new RoundSchedule(shard, context);
     shard.setChangeListener(this::activate);
     activate();
@@ -114,6 +116,7 @@ final class ShardRounds {
   /** Ends the session, and whatever the present agent keeps for it. */
   void leaveAgent() {
     releaseRequest(RETRYING);
+    takeover.reset();
     shard.getSession().endSession();
   }
 
@@ -251,6 +254,7 @@ final class ShardRounds {
     if (reply.hasScrubPeriodMillis()) {
       shard.getOutcome().recordSourceScrubPeriod(reply.getScrubPeriodMillis());
     }
+    takeover.recordReply(reply, open, receivedNanos);
     long delayMillis = open.delayMillis();
     if (open.stepCount() == 0 && !reply.getIsInterim()) {
       long callMillis = NANOSECONDS.toMillis(receivedNanos - open.sentNanos());
@@ -332,11 +336,9 @@ final class ShardRounds {
         }
         failOver();
       }
-    } else if (!isOpen
-        && !isFlooded() // A new session would list the flood again.
-        && agents.isReturnDue(nowNanos, context.policy.roundInterval().toNanos())) {
+    } else if (takeover.selectAgent(phase, isFlooded(), nowNanos) instanceof NodeAddress next) {
       leaveAgent();
-      agents.returnToPreferredAgent();
+      agents.moveTo(next, nowNanos, context.policy.roundInterval().toNanos());
     }
     return agents.getLink().isConnected();
   }

@@ -343,7 +343,10 @@ public final class StoreAudit {
     for (RoundReply reply : event.replies()) {
       ShardRounds rounds = context.roundsByRequestId.get(reply.getId());
       if (rounds == null) {
-        if (reply.getIsIdle()) {
+        Takeover takeover = context.takeoversByProbeId.get(reply.getId());
+        if (takeover != null) {
+          takeover.acceptProbeReply(reply);
+        } else if (reply.getIsIdle()) {
           link.releaseId(reply.getId());
         }
       } else if (!reply.getIsInterim()

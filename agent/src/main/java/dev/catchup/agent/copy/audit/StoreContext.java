@@ -24,6 +24,9 @@ final class StoreContext {
   /** Has each view-shard whose phase is {@link Phase.Requested}. */
   final Map<Long, ShardRounds> roundsByRequestId = new HashMap<>();
 
+  /** Has each view-shard whose probe is open. */
+  final Map<Long, Takeover> takeoversByProbeId = new HashMap<>();
+
   /** The view-shards that the next read visits: all but the unchanged members of idle groups. */
   final Set<ShardRounds> activeRounds = new LinkedHashSet<>();
 

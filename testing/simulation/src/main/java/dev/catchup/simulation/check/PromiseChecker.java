@@ -12,6 +12,7 @@ import dev.catchup.simulation.node.Cluster;
 import dev.catchup.simulation.node.ClusterObserver;
 import dev.catchup.simulation.node.CommittedFinding;
 import dev.catchup.simulation.node.RoundOutcome;
+import dev.catchup.simulation.node.SourceAgentNode;
 import dev.catchup.simulation.node.TableContent;
 import dev.catchup.simulation.store.GapOracle;
 import dev.catchup.spi.Positions;
@@ -107,7 +108,10 @@ public final class PromiseChecker implements ClusterObserver, FaultListener {
   @Override
   public void advanceClocks() {
     long nowMillis = scheduler.getMillis();
-    lastOutageMillis = cluster.isAuditable() ? lastOutageMillis : nowMillis;
+    boolean isAuditable =
+        cluster.isAuditable()
+            && !cluster.listUsableSourceAgents().stream().allMatch(SourceAgentNode::isSlow);
+    lastOutageMillis = isAuditable ? lastOutageMillis : nowMillis;
     Invariant.LIVENESS_AUDIT_RESUMES.check(
         isAuditing() || nowMillis - lastOutageMillis < RECOVERY_TIMEOUT_MILLIS,
         () -> String.valueOf(lastReply));

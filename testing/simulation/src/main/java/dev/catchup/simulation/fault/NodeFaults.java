@@ -129,6 +129,19 @@ public final class NodeFaults {
     }
   }
 
+  /** Stops {@code agent} for two thirds of each 300 ms, and delays its heads. */
+  public void slowDownAgent(SourceAgentNode agent, long readDelayMillis, long durationMillis) {
+    scheduler.trace(
+        () ->
+            "fault slow node=%s readDelayMillis=%d durationMillis=%d"
+                .formatted(agent.getName(), readDelayMillis, durationMillis));
+    agent.setReadDelay(readDelayMillis);
+    scheduler.schedule(durationMillis, () -> agent.setReadDelay(0));
+    for (long millis = 0; millis < durationMillis; millis += 300) {
+      scheduler.schedule(millis, () -> agent.pause(200));
+    }
+  }
+
   private void killNodes(List<? extends Node> nodes, long durationMillis) {
     for (Node node : nodes) {
       node.kill();

@@ -1,5 +1,7 @@
 package dev.catchup.simulation.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.catchup.agent.copy.ReportCollection;
 import dev.catchup.agent.copy.ScrubSchedule;
 import dev.catchup.agent.copy.ShardOutcome;
@@ -69,6 +71,11 @@ public final class CopyAgentNode extends Node {
   /** Makes each later process take {@code millis} to read its store before the first round. */
   public void setScanDuration(long millis) {
     scanMillis = millis;
+  }
+
+  /** Returns the source agent that the next round goes to. Requires that the agent audits. */
+  public String getSourceAgentName() {
+    return requireNonNull(audit).getSourceAgentName();
   }
 
   /** Ends the process after a final checkpoint. */

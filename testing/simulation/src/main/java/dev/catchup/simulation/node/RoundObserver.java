@@ -71,7 +71,8 @@ final class RoundObserver {
   void observeReplies(CopyShard shard, LinkEvent.Replies event, HistoryBounds bounds) {
     KeyReport keys = null;
     for (RoundReply reply : event.replies()) {
-      if (AuditCodec.decodeSourceMessage(reply.getMessage()) instanceof Evaluation evaluation) {
+      if (reply.hasMessage()
+          && AuditCodec.decodeSourceMessage(reply.getMessage()) instanceof Evaluation evaluation) {
         keys = evaluation.keys();
       }
     }

@@ -90,6 +90,10 @@ final class SimulatedAudit implements StoreAudit.Actions {
     return shard;
   }
 
+  String getSourceAgentName() {
+    return audit.listSourceAgents(shard.getId()).getFirst().name();
+  }
+
   int getChangeCount() {
     return changeCount;
   }
@@ -128,7 +132,9 @@ final class SimulatedAudit implements StoreAudit.Actions {
                     .formatted(
                         node.getName(),
                         agent.name(),
-                        AuditCodec.decodeCopyMessage(request.getMessage())));
+                        request.hasProbedDelay()
+                            ? "probe"
+                            : AuditCodec.decodeCopyMessage(request.getMessage())));
         if (request.getMessage().hasSnapshot() && !request.getReusesHead()) {
           observer.recordSnapshot(
               cluster.scheduler.getMillis() - rounds.getSnapshotAgeMillis(), store.readState());

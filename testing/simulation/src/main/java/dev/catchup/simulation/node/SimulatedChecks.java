@@ -69,6 +69,16 @@ record SimulatedChecks(SourceAgentNode node, Cluster cluster) implements ViewChe
   }
 
   @Override
+  public boolean isStarved() {
+    return node.getStallMeter().isStarved();
+  }
+
+  @Override
+  public boolean permitsTakeover(ShardId shard, boolean isPeerStarved) {
+    return node.getSpareCapacity().permitsTakeover(shard, isPeerStarved);
+  }
+
+  @Override
   public boolean permitsRenewal() {
     return true;
   }

@@ -6,6 +6,8 @@ import dev.catchup.agent.source.SavedShard;
 import dev.catchup.agent.source.ShardContext;
 import dev.catchup.agent.source.ShardHandle;
 import dev.catchup.agent.source.SharedShard;
+import dev.catchup.agent.source.SpareCapacity;
+import dev.catchup.agent.source.StallMeter;
 import dev.catchup.config.Address;
 import dev.catchup.config.AgentConfig;
 import dev.catchup.core.audit.AuditSession;
@@ -33,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Runs the source agent's state machines on one loop, and models the threads around it. */
 public sealed class SourceAgentNode extends Node permits JoinSourceAgentNode {
@@ -66,6 +69,13 @@ public sealed class SourceAgentNode extends Node permits JoinSourceAgentNode {
             () -> false,
             (_, _) -> true);
     final PeerLink peerLink = new PeerLink(SourceAgentNode.this, cluster, sharedShard);
+    final StallMeter stallMeter = new StallMeter(loop, SourceAgentNode.this);
+    final SpareCapacity spareCapacity =
+        new SpareCapacity(
+            stallMeter::isStarved,
+            () -> isPreferred() ? Stream.of(getAuditedShard()) : Stream.empty(),
+            _ -> "",
+            SourceAgentNode.this);
   }
 
   private static final long TRIM_INTERVAL_MILLIS = 2_000;
@@ -79,6 +89,7 @@ public sealed class SourceAgentNode extends Node permits JoinSourceAgentNode {
   private final Cluster cluster;
   private final Disk<Checkpoint> disk = new Disk<>();
   private ProcessState process;
+  private long readDelayMillis;
 
   /** The position through which the durable slot has released its entries. */
   private long slotPosition = Positions.MAX;
@@ -95,6 +106,36 @@ public sealed class SourceAgentNode extends Node permits JoinSourceAgentNode {
 
   public Disk<?> getDisk() {
     return disk;
+  }
+
+  /** Makes each read of the source take this much longer, as if a backlog preceded its head. */
+  public void setReadDelay(long millis) {
+    readDelayMillis = millis;
+  }
+
+  public boolean isSlow() {
+    return readDelayMillis > 0;
+  }
+
+  /** Runs {@code action} once the reader has worked through what a read has returned. */
+  void finishRead(Runnable action) {
+    if (readDelayMillis == 0) {
+      action.run();
+    } else {
+      schedule(readDelayMillis, action);
+    }
+  }
+
+  StallMeter getStallMeter() {
+    return process.stallMeter;
+  }
+
+  SpareCapacity getSpareCapacity() {
+    return process.spareCapacity;
+  }
+
+  private boolean isPreferred() {
+    return equals(cluster.sourceAgents.getFirst());
   }
 
   /** Ends the process after a final checkpoint. */
@@ -125,6 +166,7 @@ public sealed class SourceAgentNode extends Node permits JoinSourceAgentNode {
   /** Discards what the previous process held in memory, and returns the loop of the new one. */
   final SimulatedLoop replaceProcess() {
     process = new ProcessState();
+    process.stallMeter.start();
     return process.loop;
   }
 
@@ -178,6 +220,10 @@ public sealed class SourceAgentNode extends Node permits JoinSourceAgentNode {
   }
 
   private void checkReply(RoundReply reply) {
+    if (!reply.hasMessage()) {
+      scheduler.trace(() -> getName() + " isCurrent=" + reply.getIsCurrent());
+      return;
+    }
     SourceMessage message = AuditCodec.decodeSourceMessage(reply.getMessage());
     scheduler.trace(() -> getName() + " id=" + reply.getId() + " " + message);
     if (message instanceof SourceMessage.Refusal(Problem problem)

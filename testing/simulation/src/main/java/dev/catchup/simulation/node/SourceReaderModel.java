@@ -16,6 +16,7 @@ import dev.catchup.simulation.store.LogEntry;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.source.Head;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -81,17 +82,19 @@ final class SourceReaderModel {
         cluster.source,
         READ_TIMEOUT_MILLIS,
         respond -> respond.accept(SourceFetch.fetchEntries(cluster, from)),
-        response -> {
-          isBusy = false;
-          isConnected = response.isPresent();
-          response.ifPresentOrElse(
-              fetch -> acceptFetch(fetch, requestedNanos),
-              () -> shard.run(state -> state.markUnavailable(UNREACHABLE)));
-        });
+        response -> node.finishRead(() -> acceptResponse(response, requestedNanos)));
     shard.call(state -> state.getRounds().streamSessions().toList()).stream()
         .map(AuditSession::getLogChecks)
         .filter(LogChecks::hasPendingPositions)
         .forEach(this::lookUpEntries);
+  }
+
+  private void acceptResponse(Optional<SourceFetch> response, long requestedNanos) {
+    isBusy = false;
+    isConnected = response.isPresent();
+    response.ifPresentOrElse(
+        fetch -> acceptFetch(fetch, requestedNanos),
+        () -> shard.run(state -> state.markUnavailable(UNREACHABLE)));
   }
 
   private void lookUpEntries(LogChecks checks) {
