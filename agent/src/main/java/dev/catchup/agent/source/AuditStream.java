@@ -36,6 +36,7 @@ public final class AuditStream {
 
   private final RoundRouter router;
   private final Environment environment;
+  private final long startNanos;
   private final EventLoop timerLoop;
   private final Consumer<SourceFrame> output;
   private final Map<Long, RoundCall> idleCalls = new LinkedHashMap<>();
@@ -53,6 +54,7 @@ public final class AuditStream {
       Consumer<SourceFrame> output) {
     this.router = router;
     this.environment = environment;
+    startNanos = environment.readNanos();
     this.timerLoop = timerLoop;
     this.output = output;
   }
@@ -91,9 +93,9 @@ public final class AuditStream {
    * @param urgentLoop null if the reply can wait for others. Otherwise the frame is sent after the
    *     events that this loop has now
    */
-  void addReply(RoundReply.Builder reply, long arrivalNanos, @Nullable EventLoop urgentLoop) {
-    long millis = TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - arrivalNanos);
-    RoundReply message = reply.setProcessingMillis(millis).build();
+  void addReply(RoundReply.Builder reply, long snapshotNanos, @Nullable EventLoop urgentLoop) {
+    long millis = Math.ceilDiv(snapshotNanos - startNanos, TimeUnit.MILLISECONDS.toNanos(1));
+    RoundReply message = reply.setSnapshotTimeMillis(millis).build();
     int byteCount = message.getSerializedSize();
     synchronized (this) {
       nextFrameByteCount += byteCount;
@@ -107,7 +109,7 @@ public final class AuditStream {
   synchronized void addIdleReply(RoundCall call, RoundReply.Builder reply) {
     if (!isClosed) {
       idleCalls.put(call.getId(), call);
-      addReply(reply, call.getArrivalNanos(), null);
+      addReply(reply, call.getSnapshotNanos(), null);
     }
   }
 
@@ -151,7 +153,7 @@ public final class AuditStream {
                 RoundReply.newBuilder()
                     .setId(request.getId())
                     .setMessage(AuditCodec.encodeSourceMessage(new Refusal(problem))),
-                arrivalNanos,
+                snapshotNanos,
                 timerLoop);
       }
     }
@@ -203,7 +205,8 @@ public final class AuditStream {
 
   private synchronized void sendFrame() {
     if (nextFrame != null) {
-      SourceFrame frame = nextFrame.build();
+      long millis = TimeUnit.NANOSECONDS.toMillis(environment.readNanos() - startNanos);
+      SourceFrame frame = nextFrame.setTimeMillis(millis).build();
       nextFrame = null;
       nextFrameByteCount = 0;
       output.accept(frame);

@@ -118,13 +118,13 @@ final class RoundCall {
   }
 
   void sendProbeReply(RoundReply.Builder reply) {
-    stream.addReply(reply.setId(getId()), arrivalNanos, null);
+    stream.addReply(reply.setId(getId()), snapshotNanos, null);
   }
 
   void sendReply(RoundReply.Builder reply) {
     reply.setDelay(classifyDelay());
     boolean isUrgent = request.getIsUrgent() || !reply.getMessage().hasEvaluation();
-    stream.addReply(reply.setId(getId()), arrivalNanos, isUrgent ? shard.getLoop() : null);
+    stream.addReply(reply.setId(getId()), snapshotNanos, isUrgent ? shard.getLoop() : null);
   }
 
   void sendInterimReply(Refusal refusal) {
@@ -162,13 +162,12 @@ final class RoundCall {
 
   /** A long evaluation would take as long on any agent that is not starved. */
   private RoundDelay classifyDelay() {
-    if (!isLate()) {
-      return RoundDelay.ROUND_DELAY_NONE;
-    }
     if (checks.isStarved()) {
       return RoundDelay.ROUND_DELAY_STARVED;
     }
-    return hasBegunInTime ? RoundDelay.ROUND_DELAY_NONE : RoundDelay.ROUND_DELAY_READER;
+    return hasBegunInTime || !isLate()
+        ? RoundDelay.ROUND_DELAY_NONE
+        : RoundDelay.ROUND_DELAY_READER;
   }
 
   private boolean isLate() {

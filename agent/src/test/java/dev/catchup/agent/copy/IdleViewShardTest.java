@@ -130,7 +130,7 @@ class IdleViewShardTest extends AuditTestBase {
   void renewsNoWokenViewShard() {
     readAfter(500);
     rounds.audit.acceptEvent(
-        PREFERRED, new LinkEvent.Replies(List.of(), List.of(answeredIds.get(0)), 0));
+        PREFERRED, new LinkEvent.Replies(List.of(), List.of(answeredIds.get(0)), 0, 0));
 
     assertOnlyShardZeroNeedsRound();
   }
@@ -271,7 +271,7 @@ class IdleViewShardTest extends AuditTestBase {
     skipRecord(0, 2);
 
     rounds.audit.acceptEvent(
-        PREFERRED, new LinkEvent.Replies(List.of(), List.of(answeredIds.get(0)), 0));
+        PREFERRED, new LinkEvent.Replies(List.of(), List.of(answeredIds.get(0)), 0, 0));
     runAudit(300);
 
     assertThat(hasFinding(0)).isTrue();

@@ -75,9 +75,10 @@ final class TestAudit implements StoreAudit.Actions {
   }
 
   void sendReply(Request request, RoundReply.Builder reply) {
+    long nowNanos = environment.readNanos();
     audit.acceptEvent(
         request.agent(),
-        new LinkEvent.Replies(List.of(reply.build()), List.of(), environment.readNanos()));
+        new LinkEvent.Replies(List.of(reply.build()), List.of(), nowNanos, nowNanos));
   }
 
   /** Returns false if no step was waiting. */

@@ -134,10 +134,10 @@ class AuditStreamTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1400, 0, true, ROUND_DELAY_NONE",
+    "1400, 0, false, ROUND_DELAY_NONE",
     "1500, 0, false, ROUND_DELAY_READER",
     "0, 5000, false, ROUND_DELAY_NONE",
-    "0, 1500, true, ROUND_DELAY_STARVED"
+    "0, 0, true, ROUND_DELAY_STARVED"
   })
   void statesWhyRoundIsLate(long headMillis, long stepMillis, boolean isStarved, RoundDelay delay) {
     client.isStarved = isStarved;

@@ -97,6 +97,18 @@ class LaggingCopyTest {
     }
   }
 
+  /** The checker compares each stated lag with the true one. */
+  @Test
+  void understatesNoLagByTheDelayOfAReply() {
+    Scenario scenario = startLaggingCopy(SourceKind.LOG, 20);
+    for (int count = 0; count < 40; count++) {
+      scenario.world.advanceTime(370);
+      scenario.cluster.getOwner().pause(4_000);
+
+      assertThat(scenario.recordStatuses(6)).contains(Status.LAGGING);
+    }
+  }
+
   /** A broker delays the write and the source agents' reads. The timestamp is the producer's. */
   @Test
   void blamesNoDelayOfSlowSourceOnTheCopy() {

@@ -5,9 +5,11 @@ import dev.catchup.core.report.Problem;
 import dev.catchup.core.round.CopyMessage;
 import dev.catchup.protocol.AuditCodec;
 import dev.catchup.protocol.FieldStorageCodec;
+import dev.catchup.protocol.v1.RoundReply;
 import dev.catchup.protocol.v1.RoundRequest;
 import dev.catchup.spi.ShardId;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,15 @@ record OpenRound(
         .setTable(shard.table())
         .setShard(shard.number())
         .setSchemaFingerprint(schemaFingerprint);
+  }
+
+  /**
+   * Returns by how much the source agent has dated the snapshot too late, at most. The time that
+   * {@code reply} itself was on its way is no part of that.
+   */
+  long computeDelayMillis(RoundReply reply) {
+    long nanos = link.convertTime(reply.getSnapshotTimeMillis()) - read.getStartNanos();
+    return Math.max(0, TimeUnit.NANOSECONDS.toMillis(nanos));
   }
 
   void sendMessage(ShardId shard, Phase.Open step, CopyMessage message, boolean isFlooded) {

@@ -1,7 +1,5 @@
 package dev.catchup.agent.copy.audit;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import dev.catchup.agent.copy.link.LinkEvent;
 import dev.catchup.config.NodeAddress;
 import dev.catchup.core.copy.CopySession;
@@ -257,8 +255,7 @@ final class ShardRounds {
     takeover.recordReply(reply, open, receivedNanos);
     long delayMillis = open.delayMillis();
     if (open.stepCount() == 0 && !reply.getIsInterim()) {
-      long callMillis = NANOSECONDS.toMillis(receivedNanos - open.sentNanos());
-      delayMillis = Math.max(0, callMillis - reply.getProcessingMillis());
+      delayMillis = open.round().computeDelayMillis(reply);
       context.pacer.recordReply(context.environment.readNanos() - open.sentNanos());
     }
     boolean isSettled = false;

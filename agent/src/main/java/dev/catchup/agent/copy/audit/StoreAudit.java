@@ -340,6 +340,7 @@ public final class StoreAudit {
   }
 
   private void acceptReplies(StoreLink link, LinkEvent.Replies event) {
+    link.setOriginNanos(event.originNanos());
     for (RoundReply reply : event.replies()) {
       ShardRounds rounds = context.roundsByRequestId.get(reply.getId());
       if (rounds == null) {

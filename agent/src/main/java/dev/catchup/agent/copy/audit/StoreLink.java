@@ -24,6 +24,7 @@ final class StoreLink {
   private final Map<Long, List<RoundRequest>> requestsByReadNanos = new LinkedHashMap<>();
   private final List<Long> releasedIds = new ArrayList<>();
   private LinkEvent.Status status = new LinkEvent.Connecting();
+  private long originNanos;
 
   StoreLink(NodeAddress agent) {
     this.agent = agent;
@@ -44,6 +45,15 @@ final class StoreLink {
 
   void setStatus(LinkEvent.Status newStatus) {
     status = newStatus;
+  }
+
+  void setOriginNanos(long nanos) {
+    originNanos = nanos;
+  }
+
+  /** Returns the latest time on this clock that {@code streamMillis} of a reply may stand for. */
+  long convertTime(long streamMillis) {
+    return originNanos + TimeUnit.MILLISECONDS.toNanos(streamMillis);
   }
 
   boolean isConnected() {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class Takeover {
   private record Probe(long id, NodeAddress agent, long sentNanos) {}
 
+  private static final long LATE_ROUND_NANOS = Duration.ofMillis(1_500).toNanos();
+
   /** After one late round, the next must take this long too. A single pause moves nothing. */
   private static final long SLOW_ROUND_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -47,8 +49,11 @@ final class Takeover {
 
   /** Takes a reply of the present agent. Only the first of a round has waited for a head. */
   void recordReply(RoundReply reply, Phase.Open open, long receivedNanos) {
-    if (open.stepCount() == 0 || reply.getDelay() != RoundDelay.ROUND_DELAY_NONE) {
-      delay = reply.getDelay();
+    boolean isLate =
+        reply.getDelay() != RoundDelay.ROUND_DELAY_NONE
+            && receivedNanos - open.sentNanos() >= LATE_ROUND_NANOS;
+    if (isLate || open.stepCount() == 0) {
+      delay = isLate ? reply.getDelay() : RoundDelay.ROUND_DELAY_NONE;
       delayNanos = receivedNanos;
       isDelayInterim = reply.getIsInterim();
     }

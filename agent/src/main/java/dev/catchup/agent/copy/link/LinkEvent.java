@@ -21,8 +21,13 @@ public sealed interface LinkEvent {
   /** The stream has ended, and with it every open request and every idle state. */
   record Reset() implements LinkEvent {}
 
-  /** The parts of one frame that concern the store; {@code wokenIds} follow {@code replies}. */
-  record Replies(List<RoundReply> replies, List<Long> wokenIds, long receivedNanos)
+  /**
+   * The parts of one frame that concern the store; {@code wokenIds} follow {@code replies}.
+   *
+   * @param originNanos see {@link StreamClock#recordFrame}
+   */
+  record Replies(
+      List<RoundReply> replies, List<Long> wokenIds, long receivedNanos, long originNanos)
       implements LinkEvent {}
 
   /** A renewal was requested at {@code sentNanos}. */

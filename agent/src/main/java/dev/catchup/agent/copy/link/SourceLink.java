@@ -53,6 +53,7 @@ public final class SourceLink {
   private final Map<Integer, Consumer<LinkEvent>> subscribersByStoreNumber = new TreeMap<>();
   private final Renewals renewals;
   private LinkEvent.Status status = new LinkEvent.Connecting();
+  private StreamClock streamClock = new StreamClock();
   private long streamNumber;
   private boolean isStreamOpen;
   private int silentTickCount = NO_UNANSWERED_FRAME;
@@ -190,6 +191,7 @@ public final class SourceLink {
   private void openStream() {
     isStreamOpen = true;
     silentTickCount = NO_UNANSWERED_FRAME;
+    streamClock = new StreamClock();
     connection.openStream(++streamNumber);
     sendFrame(CopyFrame.newBuilder().setPingId(0));
   }
@@ -211,6 +213,7 @@ public final class SourceLink {
 
   private void publishReplies(SourceFrame frame) {
     long nowNanos = environment.readNanos();
+    long originNanos = streamClock.recordFrame(frame.getTimeMillis(), nowNanos);
     ListMultimap<Integer, RoundReply> replies =
         Multimaps.index(
             frame.getRepliesList(), reply -> RequestIds.parseStoreNumber(reply.getId()));
@@ -220,7 +223,8 @@ public final class SourceLink {
         (number, subscriber) -> {
           List<RoundReply> ownReplies = replies.get(number);
           if (!ownReplies.isEmpty() || wokenIds.containsKey(number)) {
-            subscriber.accept(new LinkEvent.Replies(ownReplies, wokenIds.get(number), nowNanos));
+            subscriber.accept(
+                new LinkEvent.Replies(ownReplies, wokenIds.get(number), nowNanos, originNanos));
           }
         });
   }

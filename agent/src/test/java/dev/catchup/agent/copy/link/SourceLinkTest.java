@@ -110,9 +110,26 @@ class SourceLinkTest implements SourceLink.Connection {
     receiveFrame(SourceFrame.newBuilder().addReplies(reply).addWokenIds(wokenId));
 
     assertThat(events)
-        .containsExactly(new LinkEvent.Replies(List.of(), List.of(wokenId), clock.readNanos()));
+        .containsExactly(
+            new LinkEvent.Replies(
+                List.of(), List.of(wokenId), clock.readNanos(), clock.readNanos()));
     assertThat(otherEvents)
-        .endsWith(new LinkEvent.Replies(List.of(reply), List.of(), clock.readNanos()));
+        .endsWith(
+            new LinkEvent.Replies(List.of(reply), List.of(), clock.readNanos(), clock.readNanos()));
+  }
+
+  @Test
+  void relatesClocksByTheFastestRecentFrame() {
+    long originNanos = clock.readNanos();
+    clock.advanceMillis(4_000);
+    assertThat(receiveOriginNanos(1_000)).isEqualTo(originNanos);
+
+    // The source agent's machine was suspended for 3 s.
+    clock.advanceMillis(30_000);
+    receiveOriginNanos(31_000);
+    clock.advanceMillis(30_000);
+
+    assertThat(receiveOriginNanos(61_000)).isEqualTo(originNanos + 3_000_000_000L);
   }
 
   @Test
@@ -174,6 +191,12 @@ class SourceLinkTest implements SourceLink.Connection {
 
   @Override
   public void closeStream() {}
+
+  private long receiveOriginNanos(long timeMillis) {
+    long id = new RequestIds(0).generateId();
+    receiveFrame(SourceFrame.newBuilder().addWokenIds(id).setTimeMillis(timeMillis));
+    return ((LinkEvent.Replies) events.getLast()).originNanos();
+  }
 
   private void receiveFrame(SourceFrame.Builder frame) {
     link.acceptFrame(streamNumber, frame.setProtocolVersion(ProtocolVersion.CURRENT).build());

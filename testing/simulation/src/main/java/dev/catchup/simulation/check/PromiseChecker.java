@@ -227,7 +227,10 @@ public final class PromiseChecker implements ClusterObserver, FaultListener {
         Invariant.P2_LATE_KEY_IS_OVERDUE.check(
             stallClock.getStalledMillis() < DETECTION_TIMEOUT_MILLIS, verdict::toString);
         VerdictChecker.checkLag(
-            verdict, measurement, findingChecker.getRead(measurement.sourceAgent()));
+            verdict,
+            measurement,
+            findingChecker.getRead(measurement.sourceAgent()),
+            scheduler.getMillis());
       }
     }
   }

@@ -60,13 +60,18 @@ final class VerdictChecker {
     }
   }
 
-  /** Checks the lag of a healthy verdict. The auditor's own delay must not add to it. */
-  static void checkLag(Verdict verdict, Measurement measurement, JudgedRead evidence) {
+  /** Checks the lag of a healthy verdict. The auditor's own delay must not change it. */
+  static void checkLag(
+      Verdict verdict, Measurement measurement, JudgedRead evidence, long nowMillis) {
     long trueMillis = evidence.measureLagMillis(evidence.correctThrough());
     long maxMillis = evidence.measureLagMillis(measurement.verifiedPosition());
     long maxLagMillis = Parameters.MAX_LAG.toMillis();
+    // The lag counts to the start of the read, by which the verdict is dated.
+    long readMillis = evidence.getRead().millis() - (nowMillis - measurement.ageMillis());
     boolean isUnderstated =
-        verdict.status() == Status.CAUGHT_UP && trueMillis > maxLagMillis + LAG_TOLERANCE_MILLIS;
+        verdict.status() == Status.CAUGHT_UP
+            ? trueMillis > maxLagMillis + LAG_TOLERANCE_MILLIS
+            : trueMillis > measurement.lagMillis() + readMillis + LAG_TOLERANCE_MILLIS;
     Invariant.STATUS_LAG_IS_ACCURATE.check(
         !isUnderstated && measurement.lag().millis() <= maxMillis + LAG_TOLERANCE_MILLIS,
         () -> "trueLagMillis=" + trueMillis + ", " + verdict);
