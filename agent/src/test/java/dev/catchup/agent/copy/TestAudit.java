@@ -36,6 +36,7 @@ final class TestAudit implements StoreAudit.Actions {
     RoundReply.Builder createReply(SourceMessage message) {
       return RoundReply.newBuilder()
           .setId(proto.getId())
+          .setSnapshotTimeMillis(-snapshotAgeMillis)
           .setMessage(AuditCodec.encodeSourceMessage(message));
     }
   }
