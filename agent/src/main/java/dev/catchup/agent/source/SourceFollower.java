@@ -72,12 +72,12 @@ final class SourceFollower implements AutoCloseable {
   private final Settings settings;
   private final ShardRecovery recovery;
   private final PeriodicThread thread;
-  private final CompactionLookup compactionLookup = new CompactionLookup();
   private volatile Map<ShardId, ShardHandle> assignedShards = Map.of();
   private volatile long deliveryNanos = System.nanoTime();
   private volatile EntryIngester sink;
   private Iterator<ShardHandle> unconvertedShards = Collections.emptyIterator();
   private @Nullable SourceReader reader;
+  private @Nullable CompactionLookup compactionLookup;
   private @Nullable Problem lastFailure;
 
   SourceFollower(String name, ReaderOpener opener, Settings settings) {
@@ -171,6 +171,10 @@ final class SourceFollower implements AutoCloseable {
     recovery.releaseShards(shards.keySet());
     ShardHandle.runAll(shards.values(), shard -> shard.getVerification().repeatRequest());
     reader = opener.openReader(name, shards.keySet(), collectResumePoints(shards.values()));
+    if (reader instanceof CompactionProbe probe) {
+      compactionLookup = new CompactionLookup("log-lookup", probe, () -> sink.getShards().values());
+      compactionLookup.start();
+    }
     return reader;
   }
 
@@ -186,9 +190,6 @@ final class SourceFollower implements AutoCloseable {
       for (Map.Entry<ShardId, ResumePoint> synced : syncedPoints.entrySet()) {
         retaining.acknowledge(synced.getKey(), synced.getValue());
       }
-    }
-    if (open instanceof CompactionProbe probe) {
-      compactionLookup.runLookups(probe, shards.values());
     }
     return hasEntries;
   }
@@ -304,6 +305,8 @@ final class SourceFollower implements AutoCloseable {
   /** Also drops a sink that has failed. */
   private void closeReader() {
     replaceSink(sink.getShards(), sink.getLayout());
+    Optional.ofNullable(compactionLookup).ifPresent(CompactionLookup::close);
+    compactionLookup = null;
     try (SourceReader _ = reader) {
       reader = null;
     } catch (IOException e) {

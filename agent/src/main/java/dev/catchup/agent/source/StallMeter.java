@@ -50,7 +50,7 @@ public final class StallMeter implements AutoCloseable {
     long ticks = lateTicks;
     long tickNanos = dueNanos;
     do {
-      ticks = ticks << 1 | (nowNanos - tickNanos > MAX_DELAY_NANOS ? 1 : 0);
+      ticks = (ticks << 1) | (nowNanos - tickNanos > MAX_DELAY_NANOS ? 1 : 0);
       tickNanos += TICK_NANOS;
     } while (nowNanos - tickNanos >= 0);
     lateTicks = ticks;

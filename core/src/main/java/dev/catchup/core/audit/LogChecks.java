@@ -1,8 +1,8 @@
 package dev.catchup.core.audit;
 
 import dev.catchup.core.round.KeyState.Trait;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -28,19 +28,16 @@ public final class LogChecks {
 
   private static final int MAX_PENDING_COUNT = 1 << 16;
 
-  private final Map<Long, Check> pendingChecks = new LinkedHashMap<>();
+  /** In the log's order, so that one read of the log answers many. */
+  private final SortedMap<Long, Check> pendingChecks = new TreeMap<>();
 
   public boolean hasPendingPositions() {
     return !pendingChecks.isEmpty();
   }
 
-  /** Returns the positions to look up next, ascending. */
+  /** Returns the lowest positions that await a lookup, ascending. */
   public long[] listPendingPositions(int maxCount) {
-    return pendingChecks.keySet().stream()
-        .limit(maxCount)
-        .mapToLong(Long::longValue)
-        .sorted()
-        .toArray();
+    return pendingChecks.keySet().stream().limit(maxCount).mapToLong(Long::longValue).toArray();
   }
 
   /** Records a lookup that began after {@link #listPendingPositions} returned {@code positions}. */

@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.time.Duration;
 
 /**
- * Follows the committed log of some shards. Confined to one thread. Its capabilities are {@link
- * LogRetention.Reader}, {@link CompactionProbe}, {@link Suspendable}, {@link ShardVerification} and
- * {@link IdleMaintenance}.
+ * Follows the committed log of some shards. Confined to one thread, except as a {@link
+ * CompactionProbe}. Its capabilities are {@link LogRetention.Reader}, {@link CompactionProbe},
+ * {@link Suspendable}, {@link ShardVerification} and {@link IdleMaintenance}.
  */
 public interface SourceReader extends Closeable {
   /**

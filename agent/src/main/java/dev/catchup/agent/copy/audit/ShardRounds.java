@@ -333,9 +333,12 @@ final class ShardRounds {
         }
         failOver();
       }
-    } else if (takeover.selectAgent(phase, isFlooded(), nowNanos) instanceof NodeAddress next) {
-      leaveAgent();
-      agents.moveTo(next, nowNanos, context.policy.roundInterval().toNanos());
+    } else {
+      NodeAddress next = takeover.selectAgent(phase, isFlooded(), nowNanos);
+      if (next != null) {
+        leaveAgent();
+        agents.moveTo(next, nowNanos, context.policy.roundInterval().toNanos());
+      }
     }
     return agents.getLink().isConnected();
   }

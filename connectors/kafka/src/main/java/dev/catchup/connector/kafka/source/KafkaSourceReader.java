@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -52,6 +53,10 @@ final class KafkaSourceReader
   private final ReadScheduler scheduler;
   private final Map<String, TopicReader> topicsByName = new HashMap<>();
   private final Map<String, TopicReader> topicsByTable = new HashMap<>();
+
+  /** As of each shard's last fetch, for the thread that probes. */
+  private final Map<ShardId, PartitionRoute> routesByShard = new ConcurrentHashMap<>();
+
   private @Nullable BatchClient probeClient;
 
   KafkaSourceReader(
@@ -100,6 +105,7 @@ final class KafkaSourceReader
   @Override
   public void removeShards(Set<ShardId> shards) {
     for (ShardId shard : shards) {
+      routesByShard.remove(shard);
       TopicReader topic = topicsByTable.get(shard.table());
       if (topic != null && !topic.removeShard(shard)) {
         topicsByTable.remove(shard.table());
@@ -111,11 +117,9 @@ final class KafkaSourceReader
 
   @Override
   public long[] findRemovedPositions(ShardId shard, long[] ascendingPositions) throws IOException {
-    PartitionReader partition = getTopic(shard).findPartition(shard);
-    PartitionRoute route = partition == null ? null : partition.getRoute();
+    PartitionRoute route = routesByShard.get(shard);
     if (route == null) {
-      throw new IOException(
-          "partition %s-%d is not being read".formatted(getTopic(shard).getName(), shard.number()));
+      throw new IOException("shard " + shard + " is not being read");
     }
     try {
       probeClient =
@@ -123,7 +127,7 @@ final class KafkaSourceReader
       return new RemovalProbe(probeClient, route.partition(), ascendingPositions)
           .findRemovedOffsets(route);
     } catch (KafkaException e) {
-      throw createReadException(e);
+      throw new IOException("cannot probe " + route.partition() + ": " + e.getMessage(), e);
     }
   }
 
@@ -229,6 +233,7 @@ final class KafkaSourceReader
         TopicReader topic = getTopic(partition.getShard());
         if (result instanceof ReadResult.Fetched fetched) {
           topic.announcePage(partition, fetched.page());
+          routesByShard.put(partition.getShard(), item.request().route());
         }
         hasRead |= result instanceof ReadResult.Fetched || result instanceof ReadResult.Failure;
         topics.add(topic);

@@ -2,7 +2,7 @@ package dev.catchup.connector.kafka.source;
 
 import dev.catchup.connector.kafka.client.BatchClient;
 import java.io.IOException;
-import java.time.Duration;
+import java.io.InterruptedIOException;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
@@ -17,18 +17,18 @@ import org.apache.kafka.common.requests.FetchResponse;
 /**
  * Finds the offsets that compaction or retention has removed from an in-sync replica. Each replica
  * has a cleaner of its own, and a consumer with a {@code client.rack} reads from a follower.
+ *
+ * <p>Only each fetch has a timeout. One for the whole probe would discard its progress, and so fail
+ * at each attempt.
  */
 final class RemovalProbe {
   /** A broker returns a larger first batch whole, so a response is at most one batch larger. */
   private static final int PAGE_BYTE_COUNT = 32 << 10;
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
-
   private final BatchClient client;
   private final TopicPartition partition;
   private final long[] offsets;
   private final BitSet removedIndexes = new BitSet();
-  private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
 
   RemovalProbe(BatchClient client, TopicPartition partition, long[] ascendingOffsets) {
     this.client = client;
@@ -47,10 +47,8 @@ final class RemovalProbe {
   private void probeReplica(Node replica) throws IOException {
     int index = removedIndexes.nextClearBit(0);
     while (index < offsets.length) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException(
-            "cannot probe %d offsets of %s within %s"
-                .formatted(offsets.length, partition, TIMEOUT));
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptedIOException("interrupted while probing " + partition);
       }
       PartitionData page = client.fetchPage(replica, partition, offsets[index], PAGE_BYTE_COUNT);
       Errors error = Errors.forCode(page.errorCode());
