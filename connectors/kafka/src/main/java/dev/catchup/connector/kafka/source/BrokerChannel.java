@@ -52,6 +52,9 @@ final class BrokerChannel implements AutoCloseable {
   /** Null while the lease holds. Confined to the worker's thread. */
   private @Nullable ReplicaEpochCheck epochCheck;
 
+  /** Whether the last check of the other replicas has left a leader unconfirmed. */
+  private boolean hasSilentReplica;
+
   private volatile boolean isClosed;
   private @Nullable Read read;
   private long lastStartNanos = System.nanoTime();
@@ -119,7 +122,7 @@ final class BrokerChannel implements AutoCloseable {
   private Map<TopicPartition, ReadResult> readPartitions(
       List<ReadRequest> requests, int maxByteCount, @Nullable ControllerProbe probe)
       throws IOException, InterruptedException, ExecutionException {
-    boolean hadLease = probe == null || probe.awaitLease();
+    boolean hadLease = probe == null || probe.awaitLease(hasSilentReplica);
     Map<TopicPartition, ReadResult> results =
         new HashMap<>(reader.readPartitions(requests, maxByteCount));
     if (probe == null || (hadLease && probe.hasLease())) {
@@ -131,6 +134,7 @@ final class BrokerChannel implements AutoCloseable {
     epochCheck = epochCheck == null ? epochCheckFactory.get() : epochCheck;
     Set<TopicPartition> confirmed =
         epochCheck.confirmLeaders(routes, () -> isClosed || probe.hasLease());
+    hasSilentReplica = confirmed.size() < routes.size();
     // A lease that has merely lapsed during a long read is renewed before the next one.
     ReadResult result = probe.isIsolated() ? NO_LEASE : ReadResult.Retry.AT_NEXT_INTERVAL;
     routes.stream()

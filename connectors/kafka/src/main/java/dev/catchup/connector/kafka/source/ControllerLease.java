@@ -26,8 +26,12 @@ final class ControllerLease {
   private long endNanos;
   private boolean hasFailed;
 
+  /** Before this time, the broker may have fetched an election that it has yet to apply. */
+  private long appliedNanos;
+
   ControllerLease(long nowNanos) {
     startNanos = nowNanos;
+    appliedNanos = nowNanos;
     endNanos = nowNanos;
   }
 
@@ -46,8 +50,10 @@ final class ControllerLease {
 
   synchronized void recordCheck(long requestNanos, long responseNanos, boolean hasContact) {
     if (hasContact) {
-      if (hasFailed && responseNanos - endNanos >= 0) {
-        startNanos = responseNanos + RECOVERY_NANOS;
+      if (responseNanos - endNanos >= 0) {
+        startNanos = hasFailed ? responseNanos + RECOVERY_NANOS : startNanos;
+        // Without checks, an isolation that has just ended leaves no trace.
+        appliedNanos = responseNanos + Math.min(RECOVERY_NANOS, durationNanos / 3);
       }
       endNanos = requestNanos + durationNanos;
     }
@@ -56,8 +62,7 @@ final class ControllerLease {
 
   /**
    * Accepts a contact that another broker's check has shown. Returns false, and has no effect, if
-   * the lease has lapsed for a lack of checks: the broker's own check then needs no recovery
-   * period.
+   * the lease has lapsed for a lack of checks: only the broker's own check starts a new one.
    */
   synchronized boolean extendLease(long contactNanos, long nowNanos) {
     if (nowNanos - endNanos < 0) {
@@ -76,7 +81,12 @@ final class ControllerLease {
   }
 
   synchronized boolean isValid(long nowNanos) {
-    return nowNanos - startNanos >= 0 && nowNanos - endNanos < 0;
+    return nowNanos - startNanos >= 0 && nowNanos - appliedNanos >= 0 && nowNanos - endNanos < 0;
+  }
+
+  /** Returns the time until a lease that follows a lack of checks is valid; negative once it is. */
+  synchronized long getStartDelayNanos(long nowNanos) {
+    return appliedNanos - nowNanos;
   }
 
   /** Unlike {@link #isValid}, it draws no conclusion from a lack of checks. */

@@ -71,14 +71,19 @@ final class ControllerProbe implements AutoCloseable {
   /**
    * Returns whether no other broker can have been elected. If that is not known, it waits for a
    * check during the first check interval.
+   *
+   * @param awaitsStart whether to wait until a new lease is valid, too
    */
-  boolean awaitLease() throws InterruptedException, ExecutionException {
+  boolean awaitLease(boolean awaitsStart) throws InterruptedException, ExecutionException {
     if (!hasLease() && !isIsolated()) {
       try {
         long elapsedNanos = System.nanoTime() - lastCheckNanos;
         lastCheck.get(lease.getCheckIntervalNanos() - elapsedNanos, TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
         // Another probe may have renewed the lease.
+      }
+      if (awaitsStart && !isIsolated()) {
+        TimeUnit.NANOSECONDS.sleep(lease.getStartDelayNanos(System.nanoTime()));
       }
     }
     return hasLease();

@@ -57,6 +57,19 @@ class ControllerLeaseTest {
   }
 
   @Test
+  void letsBrokerApplyElectionsAfterLackOfChecks() {
+    lease.recordCheck(0, 0, true);
+    assertThat(lease.isValid(2 * SECOND - 1)).isFalse();
+    assertThat(lease.isValid(2 * SECOND)).isTrue();
+
+    lease.recordCheck(20 * SECOND, 20 * SECOND, true);
+    lease.recordCheck(21 * SECOND, 21 * SECOND, true);
+    assertThat(lease.isValid(22 * SECOND - 1)).isFalse();
+    assertThat(lease.isIsolated(22 * SECOND - 1)).isFalse();
+    assertThat(lease.isValid(22 * SECOND)).isTrue();
+  }
+
+  @Test
   void outlastsFailoverOfController() {
     lease.recordCheck(0, 0, true);
     lease.recordCheck(SECOND, 4 * SECOND, false);
