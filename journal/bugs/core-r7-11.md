@@ -2,8 +2,8 @@
 
 - IDs: core-r7-11
 - Severity: B
-- Status: open, partly fixed
-- Test: none of what remains
+- Status: fixed
+- Test: NamedTopicsTest.withholdsHeadsWhileListingLacksAPartition
 
 Found by a model-run test of 04327ffc.
 
@@ -14,3 +14,6 @@ Found by a model-run test of 04327ffc.
 - **Cause:** Read. `TopicLister` asks only the bootstrap brokers, so no agent learns of the partition, yet `TopicReader.java:229` resumes the old ones after 10 s. Fixing core-r7-4 in the copy agent's handover would leave this
 
 **Fix.** `TopicLister` asks every broker that it knows, so the case `added-partition-without-listing` passes. `TopicReader` still resumes after 10 s, whether or not a listing has succeeded.
+
+**Second fix.** The 10 s now count from the last description at which the agent's own listing had fewer partitions than the topic. That also covers a reader that starts after the partition was added.
+An agent that has had no listing at all since its start still relies on the timer alone.

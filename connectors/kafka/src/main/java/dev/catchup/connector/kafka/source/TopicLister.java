@@ -5,6 +5,7 @@ import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.TablePatterns;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -31,6 +32,9 @@ final class TopicLister {
   /** Bounds the requests that one query sends to a controller that does not answer. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
+  /** An agent that has begun no listing for this long no longer uses this lister. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
   private final KafkaSettings settings;
   private final TablePatterns patterns;
   private final String prefix;
@@ -40,6 +44,8 @@ final class TopicLister {
 
   private final List<Node> bootstrapBrokers;
   private boolean hasFailed;
+  private volatile Set<ShardId> listedShards = Set.of();
+  private volatile long lastAttemptNanos = System.nanoTime();
 
   TopicLister(KafkaSettings settings, TablePatterns patterns, String prefix) {
     this.prefix = prefix;
@@ -49,6 +55,7 @@ final class TopicLister {
   }
 
   Map<ShardId, String> listShards() throws IOException {
+    lastAttemptNanos = System.nanoTime();
     Map<ShardId, String> historyIds = new TreeMap<>();
     runQuery(this::listTopics)
         .forEach(
@@ -60,7 +67,16 @@ final class TopicLister {
                     new ShardId(table, number), exists ? topic.topicId().toString() : "");
               }
             });
+    listedShards = Set.copyOf(historyIds.keySet());
     return historyIds;
+  }
+
+  /** Returns whether the agents' last listing has {@code table}, but with fewer partitions. */
+  boolean lacksPartitions(String table, int partitionCount) {
+    Set<ShardId> listed = listedShards;
+    return System.nanoTime() - lastAttemptNanos < IDLE_TIMEOUT.toNanos()
+        && listed.contains(new ShardId(table, 0))
+        && !listed.contains(new ShardId(table, partitionCount - 1));
   }
 
   /** Only a request by name tells a deleted topic from one that the principal may not describe. */

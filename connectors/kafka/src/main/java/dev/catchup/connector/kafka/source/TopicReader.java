@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows some partitions of a topic by name, and starts new histories when it is re-created. */
 final class TopicReader implements AutoCloseable {
-  /** Every agent has discovered a new partition by then. */
+  /** Every agent has discovered a new partition this long after a listing has it. */
   private static final long DISCOVERY_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final KafkaSource source;
@@ -224,8 +224,14 @@ final class TopicReader implements AutoCloseable {
       search = new ToastSearch(topic.format(), recordFetcher);
     }
     if (source.topics().hasNames()
-        && description != null
-        && described.partitionCount() > description.partitionCount()) {
+        && ((description != null && described.partitionCount() > description.partitionCount())
+            || shards.stream()
+                .anyMatch(
+                    shard ->
+                        source
+                            .topics()
+                            .getLister()
+                            .lacksPartitions(shard.table(), described.partitionCount())))) {
       discoveredNanos = System.nanoTime() + DISCOVERY_TIMEOUT_NANOS;
     }
     description = described;

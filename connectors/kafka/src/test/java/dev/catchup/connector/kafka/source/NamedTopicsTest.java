@@ -150,6 +150,24 @@ class NamedTopicsTest extends TopicTestBase implements SourceBatch.Consumer {
   }
 
   @Test
+  void withholdsHeadsWhileListingLacksAPartition() throws Exception {
+    createTopic(orders.table(), 1);
+    KafkaSource source = createSource(Map.of("topics", List.of(prefix + "*")));
+    waitForShards(source, Set.of(orders));
+    cluster.getTopics().addPartitions(orders.table(), NewPartitions.increaseTo(2));
+    commitEntry(orders, "a");
+
+    try (SourceReader reader = source.openReader("r", Set.of(orders), Map.of())) {
+      List<String> details = getRecorder(orders).progressDetails;
+      pollUntil(reader, Set.of(orders), () -> !details.isEmpty() || getState(orders).head == 0);
+      assertThat(details).isNotEmpty().allMatch(detail -> detail.contains("has gained partitions"));
+
+      waitForShards(source, Set.of(orders, new ShardId(orders.table(), 1)));
+      pollUntil(reader, Set.of(orders), () -> getState(orders).head == 0);
+    }
+  }
+
+  @Test
   void decodesKeysOfEachTopicByItsOwnColumns() throws Exception {
     createTopic(orders.table(), 1);
     createTopic(users.table(), 1);
