@@ -84,10 +84,17 @@ final class StoredBatch {
     return batch.isTransactional() && !Integer.valueOf(0).equals(batch.countOrNull());
   }
 
-  /** Damage to the header, or to compressed data, counts against every record. */
+  /**
+   * Damage to the header, or to compressed data, counts against every record. So does a bit that
+   * neither a replica nor the source can confirm, since no consumer can read any record of the
+   * batch.
+   */
   void readRecords(RecordConsumer consumer) throws IOException {
-    boolean isAllDamaged = hasDamageIn(0, HEADER_SIZE) || (isDamaged() && batch.isCompressed());
     try (var records = batch.streamingIterator(BufferSupplier.NO_CACHING)) {
+      boolean isAllDamaged =
+          hasDamageIn(0, HEADER_SIZE)
+              || (isDamaged() && batch.isCompressed())
+              || (storedBytes != null && !isDamageInValue());
       for (int startIndex = HEADER_SIZE; records.hasNext(); ) {
         Record record = records.next();
         int endIndex = startIndex + record.sizeInBytes();
@@ -101,6 +108,17 @@ final class StoredBatch {
     } catch (KafkaException e) {
       throw new IOException("cannot decode the batch that ends at offset " + batch.lastOffset(), e);
     }
+  }
+
+  private boolean isDamageInValue() {
+    int startIndex = HEADER_SIZE;
+    for (Record record : batch) {
+      if (findStoredValue(record, startIndex) != null) {
+        return true;
+      }
+      startIndex += record.sizeInBytes();
+    }
+    return false;
   }
 
   /** Returns null unless the located bit is in the value of {@code record}. */
