@@ -141,6 +141,10 @@ final class RocksDbReader
               ShardProblem.unavailable(
                   "a compaction filter or a SingleDelete may have changed rows, and the scan of the shard is overdue"));
     }
+    follower
+        .describeWalDamage()
+        .map(CopyCondition.StorageDamaged::new)
+        .ifPresent(damage -> batch.getShards().forEach(shard -> shard.addCondition(damage)));
     reportWrongSelection(batch);
     // A rebuilt database may hide writes that its predecessor had flushed.
     String previousIdentity = copy.lastIdentity().getAndSet(follower.getIdentity());

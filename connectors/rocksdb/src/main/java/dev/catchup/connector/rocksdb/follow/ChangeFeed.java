@@ -174,6 +174,14 @@ final class ChangeFeed implements Closeable {
     }
   }
 
+  /** Returns the end of the last record, if the WAL goes on with one that cannot be read. */
+  @Nullable WalExtent findUnreadableWalEnd() {
+    LogPosition end = wal.getPosition();
+    return wal.hasUnreadableEnd(options.buffersWal())
+        ? new WalExtent(getWalPath(end.fileNumber()), end)
+        : null;
+  }
+
   /** Returns whether the writer's statistics show writes after the last one that a file holds. */
   boolean hasTrailingUnloggedWrites() throws IOException {
     infoLog.readNewLines();

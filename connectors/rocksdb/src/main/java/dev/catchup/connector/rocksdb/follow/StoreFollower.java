@@ -19,6 +19,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -40,6 +42,9 @@ public final class StoreFollower implements Closeable {
 
   private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
 
+  /** A writer completes a record within one call, so one that stays unreadable is damaged. */
+  private static final Duration WAL_WRITE_TIMEOUT = Duration.ofSeconds(2);
+
   private final Path directory;
   private final KeySpace keySpace;
   private final Scrubber scrubber;
@@ -50,6 +55,9 @@ public final class StoreFollower implements Closeable {
   private @Nullable ChangeFeed feed;
   private @Nullable BackgroundScan backgroundScan;
   private long lastReadEndNanos = System.nanoTime();
+  private DamageLog.@Nullable WalExtent unreadableWalEnd;
+  private long unreadableWalEndNanos;
+  private boolean isWalEndDamaged;
   private long stepEntryCount;
   private FlushTracker flushTracker = new FlushTracker();
   private boolean hadSingleDeletes;
@@ -107,6 +115,7 @@ public final class StoreFollower implements Closeable {
         if (tryReadChanges(feed, listener)) {
           lastReadEndNanos = System.nanoTime();
           flushTracker.recordRead(startNanos, feed);
+          recordWalEnd(feed.findUnreadableWalEnd(), startNanos);
           if (isAuditing && feed.hasTrailingUnloggedWrites()) {
             throw new UnloggedWritesException(
                 directory, "its LOG counts more writes than WAL writes");
@@ -161,6 +170,15 @@ public final class StoreFollower implements Closeable {
     return hasSuffix ? stored.slice(0, Math.max(0, stored.length() - Integer.BYTES)) : stored;
   }
 
+  /** Describes the record at the end of the WAL, if the last read has shown it to be damaged. */
+  public Optional<String> describeWalDamage() {
+    return Optional.ofNullable(isWalEndDamaged ? unreadableWalEnd : null)
+        .map(
+            extent ->
+                "%s is damaged after offset %d, so a restart of the writer would lose its last writes; make the writer flush"
+                    .formatted(extent.path(), extent.end().offset()));
+  }
+
   /** Lists the shards that the last read has left incomplete, since their scan continues. */
   public List<Integer> listPendingShards() {
     return schedule.listPendingShards();
@@ -182,6 +200,14 @@ public final class StoreFollower implements Closeable {
       feed.close();
       feed = null;
     }
+  }
+
+  private void recordWalEnd(DamageLog.@Nullable WalExtent end, long readStartNanos) {
+    if (!Objects.equals(end, unreadableWalEnd)) {
+      unreadableWalEnd = end;
+      unreadableWalEndNanos = System.nanoTime();
+    }
+    isWalEndDamaged = readStartNanos - unreadableWalEndNanos > WAL_WRITE_TIMEOUT.toNanos();
   }
 
   private void discardFeed(StoreChangedException cause) throws IOException {

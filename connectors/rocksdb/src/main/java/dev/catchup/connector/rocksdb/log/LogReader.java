@@ -51,6 +51,8 @@ public final class LogReader {
   private long recordEndOffset;
   private long recordEndDigest;
   private long damagedFragmentCount;
+  private boolean hasDamageAfterRecord;
+  private boolean hasInvalidEnd;
   private boolean isRecyclable;
   private boolean isCompressed;
 
@@ -70,9 +72,11 @@ public final class LogReader {
       if (record != null) {
         recordEndOffset = offset;
         recordEndDigest = digest;
+        hasDamageAfterRecord = false;
         return isCompressed ? decompressRecord(record) : record;
       }
     }
+    hasInvalidEnd = partialLength != NO_PARTIAL_RECORD || hasBytesOfPresentUse();
     // In a recycled file, the buffered bytes after the end are about to be overwritten.
     buffer.clear();
     return null;
@@ -94,6 +98,19 @@ public final class LogReader {
 
   long getDamagedFragmentCount() {
     return damagedFragmentCount;
+  }
+
+  /** Returns whether a whole fragment after the last record has failed its checksum. */
+  boolean hasDamageAfterRecord() {
+    return hasDamageAfterRecord;
+  }
+
+  /**
+   * Follows a {@link #readRecord} without a result, and returns whether the file goes on with a
+   * record that is either unfinished or damaged.
+   */
+  boolean hasInvalidEnd() {
+    return hasInvalidEnd;
   }
 
   boolean isTruncated() throws IOException {
@@ -179,8 +196,16 @@ public final class LogReader {
     }
   }
 
+  private boolean hasBytesOfPresentUse() throws IOException {
+    return isRecyclable
+        ? fillBuffer(RECYCLABLE_HEADER_SIZE)
+            && buffer.getInt(getBufferIndex() + HEADER_SIZE) == (int) file.number()
+        : offset < bufferOffset + buffer.position();
+  }
+
   private void skipDamage(long endOffset) {
     damagedFragmentCount++;
+    hasDamageAfterRecord = true;
     partialLength = NO_PARTIAL_RECORD;
     offset = endOffset;
   }

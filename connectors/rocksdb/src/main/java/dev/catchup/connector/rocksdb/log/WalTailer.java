@@ -145,6 +145,20 @@ public final class WalTailer implements Closeable {
     return readPositions.getOrDefault(fileNumber, new LogPosition(fileNumber, 0, 0));
   }
 
+  /**
+   * Returns whether the last read has ended at a record that a writer would have completed.
+   *
+   * @param isBuffered whether the writer may keep the rest of a record in its memory
+   */
+  public boolean hasUnreadableEnd(boolean isBuffered) {
+    // A crash leaves an unfinished record too, and the restarted writer begins another file.
+    return reader != null
+        && (reader.hasDamageAfterRecord()
+            || (reader.hasInvalidEnd()
+                && !isBuffered
+                && files.getFilesFrom(fileNumber + 1).isEmpty()));
+  }
+
   /** Returns how far each file from {@code firstFileNumber} on has been read. */
   public List<LogPosition> getPositionsFrom(long firstFileNumber) {
     return List.copyOf(readPositions.tailMap(firstFileNumber).values());
