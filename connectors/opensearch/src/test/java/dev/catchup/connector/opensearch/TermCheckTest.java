@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.catchup.connector.contract.copy.CopyFollower;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.copy.RecordLookup;
+import dev.catchup.spi.copy.Scrub;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Documents whose {@code _source} is right, but whose terms an earlier analyzer has written. */
 class TermCheckTest extends IndexTestBase {
@@ -166,6 +168,39 @@ class TermCheckTest extends IndexTestBase {
     }
 
     assertThat(readRows(follower)).hasSize(601).doesNotContain(createRow("affected", AFFECTED));
+  }
+
+  /** Nothing shows the change of the analyzer, and the samples rarely have the document. */
+  @Test
+  void reachesEveryDocumentAcrossScrubsAndRestarts() throws Exception {
+    createIndex("\"analysis.analyzer.default.type\": \"whitespace\",", TEXT_FIELD);
+    writeDocuments(2000, UNAFFECTED);
+    sendRequest("PUT", "/_doc/affected", AFFECTED);
+    writeDocuments(18_000, UNAFFECTED);
+    changeAnalysis("{\"analysis.analyzer.default.type\": null}");
+    CopyFollower follower = followIndex(index, Map.of());
+    follower.readChanges();
+
+    for (int pass = 0; pass < 8; pass++) {
+      assertThat(
+              follower.getCapability(Scrub.class).scrubStorage(Long.MAX_VALUE).coverage().detail())
+          .contains("has yet to reach all");
+      follower.resumeReader(follower.suspendReader());
+      follower.readChanges();
+    }
+
+    assertThat(readRows(follower)).hasSize(20_001).doesNotContain(createRow("affected", AFFECTED));
+  }
+
+  @Test
+  @ExpectedToFail(value = "L20", withExceptions = AssertionError.class)
+  void findsTermInExcess() throws Exception {
+    createIndex("", TEXT_FIELD);
+    String json = "{\"f\": \"the word\"}";
+    sendRequest("PUT", "/_doc/before?refresh", json);
+    changeAnalysis("{\"analysis.analyzer.default.type\": \"stop\"}");
+
+    assertThat(readRows(followIndex(index, Map.of()))).doesNotContain(createRow("before", json));
   }
 
   @Test

@@ -87,6 +87,10 @@ final class DocumentTable {
     return rows.filter(row -> !row.isDamaged()).map(Row::getSize).toList();
   }
 
+  synchronized boolean hasIntactRow(long seqNo) {
+    return selectRows(seqNo, seqNo + 1).stream().anyMatch(row -> !row.isDamaged());
+  }
+
   /** Returns whether other content was read under the sequence number of {@code document}. */
   synchronized boolean hasConflict(Document document) {
     Set<Row> rows = selectRows(document.seqNo(), document.seqNo() + 1);

@@ -105,7 +105,14 @@ public final class IndexReader
 
   @Override
   public Step scrubStorage(long maxByteCount) throws IOException {
-    return runChecked(() -> scrubQueue.scrubStorage(maxByteCount));
+    Step step = runChecked(() -> scrubQueue.scrubStorage(maxByteCount));
+    return step.isPassComplete()
+        ? new Step(
+            step.readByteCount(),
+            step.passByteCount(),
+            true,
+            ReplicaScrub.describeCoverage(localFiles, listReplicas()))
+        : step;
   }
 
   @Override

@@ -42,6 +42,7 @@ final class ReplicaFollower {
   private final Consumer<KeyId> changeListener;
   private final DocumentTable table = new DocumentTable();
   private final TermAudit termAudit = new TermAudit(table, this::markDamaged);
+  private final TermRotation termRotation = new TermRotation(table);
   private final RefreshTracker refreshTracker = new RefreshTracker();
   private volatile ReplicaStats stats;
   private volatile long highestSeqNo = -1;
@@ -81,6 +82,10 @@ final class ReplicaFollower {
 
   RefreshTracker getRefreshTracker() {
     return refreshTracker;
+  }
+
+  TermRotation getTermRotation() {
+    return termRotation;
   }
 
   TermAudit getTermAudit() {
@@ -130,6 +135,7 @@ final class ReplicaFollower {
     return new SavedIndex.SavedReplica(
         stats,
         termAudit.getProgress(),
+        termRotation.getCursor(),
         isRetired,
         highestSeqNo,
         Set.copyOf(definitionHashes),
@@ -143,6 +149,7 @@ final class ReplicaFollower {
     boolean isMappingUnknown = saved.definitionHashes().isEmpty() && !saved.rows().isEmpty();
     definitionHashes.addAll(isMappingUnknown ? Set.of(0L) : saved.definitionHashes());
     termAudit.setProgress(saved.termProgress());
+    termRotation.setCursor(saved.termCursor());
     highestSeqNo = Math.min(saved.highestSeqNo(), maxSeqNo);
     for (Row row : saved.rows()) {
       if (row.seqNo() <= maxSeqNo) {

@@ -10,8 +10,11 @@ import dev.catchup.connector.opensearch.search.SearchScope;
 import dev.catchup.connector.opensearch.search.SeqNoRange;
 import dev.catchup.connector.opensearch.search.SnapshotFactory;
 import dev.catchup.connector.support.file.ScrubQueue;
+import dev.catchup.spi.ScrubCoverage;
+import dev.catchup.spi.ScrubCoverage.Check;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,11 +26,15 @@ import java.util.Set;
  * definition of a field has changed.
  */
 final class ReplicaScrub implements ScrubQueue.Task {
+  /** Of all replicas in one pass. Bounds the time that a scrub of local files takes for terms. */
+  private static final long MAX_TERM_BYTE_COUNT = 2 << 20;
+
   private final SnapshotFactory snapshots;
   private final LocalFiles localFiles;
   private final ReplicaFollower replica;
   private final SearchScope scope;
   private final long endSeqNo;
+  private final long maxTermByteCount;
   private final Set<DamagedFile> damagedFiles = new HashSet<>();
   private final Set<Long> outdatedHashes = new HashSet<>();
   private Set<Long> presentHashes = Set.of();
@@ -40,7 +47,9 @@ final class ReplicaScrub implements ScrubQueue.Task {
       SnapshotFactory snapshots,
       LocalFiles localFiles,
       ReplicaFollower replica,
-      SearchScope scope) {
+      SearchScope scope,
+      long maxTermByteCount) {
+    this.maxTermByteCount = maxTermByteCount;
     this.snapshots = snapshots;
     this.localFiles = localFiles;
     this.replica = replica;
@@ -56,9 +65,16 @@ final class ReplicaScrub implements ScrubQueue.Task {
       List<ShardFollower> shards)
       throws IOException {
     List<ScrubQueue.Task> tasks = new ArrayList<>();
+    int replicaCount = shards.stream().mapToInt(shard -> shard.getReplicas().size()).sum();
     for (ShardFollower shard : shards) {
       for (ReplicaFollower replica : shard.getReplicas()) {
-        ReplicaScrub scrub = new ReplicaScrub(snapshots, localFiles, replica, shard.getScope());
+        ReplicaScrub scrub =
+            new ReplicaScrub(
+                snapshots,
+                localFiles,
+                replica,
+                shard.getScope(),
+                MAX_TERM_BYTE_COUNT / Math.max(1, replicaCount));
         Path directory = localFiles.findDirectory(replica.getStats()).orElse(null);
         if (directory != null) {
           scrub.hasLocalFiles = true;
@@ -85,8 +101,14 @@ final class ReplicaScrub implements ScrubQueue.Task {
         !replica.isRetired()
             && !(hasLocalFiles && damagedFiles.isEmpty() && outdatedHashes.isEmpty());
     long byteCount = needsDocuments ? verifyDocuments(maxByteCount) : 0;
-    isComplete = byteCount < maxByteCount;
-    if (isComplete) {
+    if (byteCount < maxByteCount) {
+      // The files' checksums show any later change of the terms.
+      boolean areTermsChecked =
+          hasLocalFiles && replica.getTermRotation().getCursor().lastPassEndMillis() != 0;
+      if (!replica.isRetired() && !areTermsChecked) {
+        rotateTermCheck();
+      }
+      isComplete = true;
       if (!outdatedHashes.isEmpty()) {
         replica.getDefinitionHashes().addAll(presentHashes);
         replica.getDefinitionHashes().removeAll(outdatedHashes);
@@ -101,6 +123,36 @@ final class ReplicaScrub implements ScrubQueue.Task {
   @Override
   public boolean isComplete() {
     return isComplete;
+  }
+
+  /** Says when the terms of all documents were last checked, which takes many passes. */
+  static ScrubCoverage describeCoverage(LocalFiles localFiles, List<ReplicaFollower> replicas)
+      throws IOException {
+    long passEndMillis =
+        replicas.stream()
+            .mapToLong(replica -> replica.getTermRotation().getCursor().lastPassEndMillis())
+            .min()
+            .orElse(0);
+    boolean hasFiles = true;
+    for (ReplicaFollower replica : replicas) {
+      hasFiles &= localFiles.findDirectory(replica.getStats()).isPresent();
+    }
+    return new ScrubCoverage(
+        hasFiles ? Check.CHECKED : Check.UNCHECKED,
+        Check.UNCHECKED,
+        (hasFiles ? "" : "only files under data_path are verified; ")
+            + "each scrub checks the terms of some documents, and "
+            + (passEndMillis == 0
+                ? "has yet to reach all"
+                : "the last pass over all ended at " + Instant.ofEpochMilli(passEndMillis)));
+  }
+
+  private void rotateTermCheck() throws IOException {
+    try (ReplicaSnapshot snapshot = snapshots.openSnapshot(replica.getReplica(), scope)) {
+      replica
+          .getTermRotation()
+          .runStep(snapshot, maxTermByteCount, _ -> replica.getTermAudit().requestFullCheck());
+    }
   }
 
   private void compareMapping(RestClient client) throws IOException {

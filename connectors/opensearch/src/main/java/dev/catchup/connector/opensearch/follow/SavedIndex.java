@@ -43,6 +43,7 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
   record SavedReplica(
       ReplicaStats stats,
       TermAudit.Progress termProgress,
+      TermRotation.Cursor termCursor,
       boolean isRetired,
       long highestSeqNo,
       Set<Long> definitionHashes,
@@ -130,6 +131,9 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
         .setTermState(replica.termProgress().state().name())
         .setTermStartSeqNo(replica.termProgress().range().start())
         .setTermEndSeqNo(replica.termProgress().range().end())
+        .setRotationStartSeqNo(replica.termCursor().range().start())
+        .setRotationEndSeqNo(replica.termCursor().range().end())
+        .setRotationPassEndMillis(replica.termCursor().lastPassEndMillis())
         .build();
   }
 
@@ -141,6 +145,11 @@ public record SavedIndex(Map<String, SavedShard> shardsByHistoryId) {
           new TermAudit.Progress(
               TermAudit.State.valueOf(header.getTermState()),
               new SeqNoRange(header.getTermStartSeqNo(), header.getTermEndSeqNo())),
+          new TermRotation.Cursor(
+              header.hasRotationEndSeqNo()
+                  ? new SeqNoRange(header.getRotationStartSeqNo(), header.getRotationEndSeqNo())
+                  : SeqNoRange.ALL,
+              header.getRotationPassEndMillis()),
           header.getIsRetired(),
           header.getHighestSeqNo(),
           Set.copyOf(header.getDefinitionHashesList()),

@@ -5,6 +5,7 @@ import dev.catchup.connector.opensearch.search.ReplicaSnapshot;
 import dev.catchup.connector.opensearch.search.SeqNoRange;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
 final class TermAudit {
   /** What is known of the documents that the replica held at its first read. */
   enum State {
-    /** Only a sample is checked, after each scrub. */
+    /** A sample and a step of the {@link TermRotation} are checked after each scrub. */
     TRUSTED,
     /** An earlier analyzer may have written some. They are checked in steps, between rounds. */
     UNVERIFIED,
@@ -37,6 +38,7 @@ final class TermAudit {
   private final DocumentTable table;
   private final Consumer<String> defectConsumer;
   private volatile boolean needsSample = true;
+  private final AtomicBoolean needsFullCheck = new AtomicBoolean();
   private Progress progress = new Progress(State.TRUSTED);
 
   /** Passes the ID of each document that lacks a term to {@code defectConsumer}. */
@@ -50,8 +52,13 @@ final class TermAudit {
     needsSample = true;
   }
 
+  /** Thread-safe. */
+  void requestFullCheck() {
+    needsFullCheck.set(true);
+  }
+
   Progress getProgress() {
-    return progress;
+    return needsFullCheck.get() ? new Progress(State.OUTDATED) : progress;
   }
 
   void setProgress(Progress newProgress) {
@@ -62,13 +69,20 @@ final class TermAudit {
     return progress.state() == State.TRUSTED;
   }
 
+  static int computeSampleSize(DocumentTable table) {
+    long affordableCount =
+        SAMPLE_BYTE_COUNT * table.getSummary().documentCount() / (table.getByteCount() + 1);
+    return Math.clamp(affordableCount, 1, MAX_SAMPLE_SIZE);
+  }
+
   /** Runs the checks that a verdict must wait for. Continues after a failure. */
   void runRequiredChecks(ReplicaSnapshot snapshot) throws IOException {
+    if (needsFullCheck.getAndSet(false)) {
+      progress = new Progress(State.OUTDATED);
+    }
     if (needsSample && progress.state() != State.OUTDATED) {
-      long affordableCount =
-          SAMPLE_BYTE_COUNT * table.getSummary().documentCount() / (table.getByteCount() + 1);
       snapshot.checkTerms(
-          table.sampleIntactDocuments(Math.clamp(affordableCount, 1, MAX_SAMPLE_SIZE)),
+          table.sampleIntactDocuments(computeSampleSize(table)),
           _ -> progress = new Progress(State.OUTDATED));
     }
     needsSample = false;
@@ -84,9 +98,9 @@ final class TermAudit {
 
   private void checkNextDocuments(ReplicaSnapshot snapshot, long maxByteCount) throws IOException {
     // The present analyzers write all later documents.
-    long end = Math.min(progress.range().end(), table.getLastSeqNo() + 1);
-    long start = Math.min(progress.range().start(), end);
-    List<DocumentSize> documents = table.listDocuments(new SeqNoRange(start, end), maxByteCount);
+    SeqNoRange range = progress.range().limitEnd(table.getLastSeqNo() + 1);
+    long end = range.end();
+    List<DocumentSize> documents = table.listDocuments(range, maxByteCount);
     snapshot.checkTerms(
         documents,
         id -> {

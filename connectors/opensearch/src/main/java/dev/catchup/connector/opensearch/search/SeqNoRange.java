@@ -16,6 +16,10 @@ public record SeqNoRange(long start, long end) {
     }
   }
 
+  public SeqNoRange limitEnd(long maxEnd) {
+    return new SeqNoRange(Math.min(start, maxEnd), Math.min(end, maxEnd));
+  }
+
   static String formatQuery(List<SeqNoRange> ranges) {
     return ranges.stream()
         .map(
