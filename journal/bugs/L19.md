@@ -1,14 +1,31 @@
-# L19: A damaged secondary index of MySQL, or of PostgreSQL without the optional grants, stays `CAUGHT_UP`
+# L19: Without the optional grants, and on MySQL, a row that a secondary index lacks can take hours to be found, and some kinds of index are never checked
 
 - IDs: L19
 - Severity: A
-- Status: open
-- Test: none yet
+- Status: open, partly fixed
+- Test: ScrubCoverageTest.findsRowThatAnIndexLacksWithoutGrants, ScrubCoverageTest.reachesLastRowOfSecondaryIndexWithoutGrants, SecondaryIndexTest; expected to fail: ScrubCoverageTest.findsRowThatAnExpressionIndexLacksWithoutGrants
 
 Listed by a model-run review of 04327ffc.
 
 - **Trigger:** A damaged secondary index, or disk damage under a cached page: PostgreSQL without the optional grants, and any MySQL
 - **What happens:** Queries miss rows while the view is `CAUGHT_UP`. Only PostgreSQL's verdict says what is unchecked
 - **Promise:** P1
-- **State:** Documented; K9 and K10 say "fixed"
 - **Evidence:** `journal/bugs/K10.md`, the connectors' limits
+
+**Fix.** With `SELECT` alone, each scrub pass looks up four slices of rows through an index, in one statement and so in one snapshot each (`IndexRotation`). A slice is 32 heap pages on PostgreSQL and 2,048 rows on MySQL.
+A miss makes the table `UNKNOWN` (`copy_unreadable`), with the index and the remedy, and is looked up again in each pass. MySQL's verdict now says what is unchecked, too.
+
+| Option | Assessment |
+|---|---|
+| Compare a count and a checksum through the index with those of the table | Not built. One statement cannot be paced, and a scan of the leaves passes an index that a new collation has misordered |
+| Look up every row in each pass | Not built. Its random reads would evict the application's pages |
+| A fixed number of lookups in each pass | Chosen. The load does not grow with the store; the time to reach a row does |
+
+PostgreSQL has no hint, so the plan is read first. A wrong guess: that equality on all key columns selects that index. With the primary key among them the planner takes the primary key, so shorter prefixes are tried too.
+
+**What remains.**
+
+- One damaged entry among 2M rows with two indexes is reached within about 490 passes, or 5 hours. Damage to many entries is found sooner. A restart of the agent begins at the first row again, and forgets a miss.
+- Indexes on expressions, which would run the owner's functions with the agent's rights; partial, invisible, full-text, GIN and GiST indexes; and partitions without a `SELECT` of their own.
+- On PostgreSQL, a value with more rows than its share of 20,000 fetches for the slice. A slice that takes over 1 s there, or 0.5 s on MySQL, is tried again at its next turn.
+- Entries in excess, and damage on disk under a cached page.

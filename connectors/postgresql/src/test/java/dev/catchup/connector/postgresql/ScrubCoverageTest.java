@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Damages what a scan of a copy's rows does not read, with the role and the SQL of the manual. */
@@ -71,6 +72,60 @@ class ScrubCoverageTest extends PipelineTestBase {
     copy.executeSql("UPDATE t SET a = 'ab' WHERE id = 1", "REINDEX INDEX CONCURRENTLY t_pkey");
     assertThat(cluster.waitUntilVerified(VIEW, primary).path("indexes_checked").asBoolean())
         .isTrue();
+  }
+
+  @Test
+  void findsRowThatAnIndexLacksWithoutGrants() throws Exception {
+    insertWithoutIndexEntry("INSERT INTO t VALUES (10)");
+    try (IntegrityScrub scrub = openScrub()) {
+      runPass(scrub);
+      assertThat(scrub.findDamage("t").orElse("")).contains("REINDEX INDEX CONCURRENTLY t_pkey");
+      copy.executeSql("REINDEX INDEX CONCURRENTLY t_pkey");
+      runPass(scrub);
+      assertThat(scrub.findDamage("t")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(a)", "(a DESC, id) INCLUDE (b)", "USING hash (a)"})
+  void reachesLastRowOfSecondaryIndexWithoutGrants(String definition) throws Exception {
+    copy.executeSql(
+        "CREATE INDEX t_a ON t " + definition,
+        "INSERT INTO t SELECT i, CASE i % 3 WHEN 0 THEN 'frequent' WHEN 1 THEN (i / 9)::text END"
+            + " FROM generate_series(100, 50000) i",
+        "UPDATE t SET b = 'moved' WHERE id % 100 = 0");
+    try (IntegrityScrub scrub = openScrub()) {
+      for (int pass = 0; pass < 8; pass++) {
+        runPass(scrub);
+        assertThat(scrub.findDamage("t")).isEmpty();
+      }
+      String setReady = "UPDATE pg_index SET indisready = %b WHERE indexrelid = 't_a'::regclass";
+      copy.executeSql(
+          setReady.formatted(false), "INSERT INTO t VALUES (10, '20')", setReady.formatted(true));
+
+      for (int pass = 0; pass < 50 && scrub.findDamage("t").isEmpty(); pass++) {
+        runPass(scrub);
+      }
+      assertThat(scrub.findDamage("t").orElse("")).contains("the index t_a misses a row");
+      copy.executeSql("DROP INDEX t_a");
+      runPass(scrub);
+      assertThat(scrub.findDamage("t")).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "L19", withExceptions = AssertionError.class)
+  void findsRowThatAnExpressionIndexLacksWithoutGrants() throws Exception {
+    String setReady = "UPDATE pg_index SET indisready = %b WHERE indexrelid = 't_a'::regclass";
+    copy.executeSql(
+        "CREATE INDEX t_a ON t (lower(a))",
+        setReady.formatted(false),
+        "INSERT INTO t VALUES (10, 'A')",
+        setReady.formatted(true));
+    try (IntegrityScrub scrub = openScrub()) {
+      runPass(scrub);
+      assertThat(scrub.findDamage("t")).isPresent();
+    }
   }
 
   @Test

@@ -10,11 +10,14 @@ import dev.catchup.connector.mysql.server.Session;
 import dev.catchup.connector.mysql.table.PageReader;
 import dev.catchup.connector.mysql.table.Row;
 import dev.catchup.connector.mysql.table.SchemaReader;
+import dev.catchup.connector.mysql.table.TableName;
 import dev.catchup.connector.mysql.table.TableSchema;
+import dev.catchup.connector.support.file.IndexRotation;
 import dev.catchup.connector.support.pacing.Polling;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.ScrubCoverage;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.ShardProblem;
 import dev.catchup.spi.SourceSchema;
@@ -44,6 +47,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows a copy through its own binlog. The scrub's thread shares the follower, under its lock.
@@ -55,9 +60,16 @@ final class MysqlCopyReader
         Scrub,
         ConcurrentKeyListing,
         RecordLookup {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MysqlCopyReader.class);
   private static final Duration READ_INTERVAL = Duration.ofMillis(50);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
   private static final long ESTIMATED_ROW_BYTE_COUNT = 200;
+
+  private static final ScrubCoverage COVERAGE =
+      new ScrubCoverage(
+          ScrubCoverage.Check.UNCHECKED,
+          ScrubCoverage.Check.UNCHECKED,
+          "rows are read through the buffer pool, and each scrub looks up only some through the secondary indexes");
 
   private interface HeldLock extends AutoCloseable {
     @Override
@@ -73,6 +85,7 @@ final class MysqlCopyReader
   private final @Nullable GtidWatermark watermarks;
   private final Map<ShardId, Form> formsByShard = new HashMap<>();
   private final CopyScrub scrub;
+  private final IndexRotation<IndexLookups.Index, byte[][]> rotation = new IndexRotation<>();
 
   /** Fair, so that a poll and the scrub take turns. */
   private final Lock lock = new ReentrantLock(true);
@@ -141,11 +154,14 @@ final class MysqlCopyReader
       if (slice.isStalled()) {
         LockSupport.parkNanos(READ_INTERVAL.toNanos());
       }
+      if (step.isPassComplete()) {
+        lookUpIndexedRows();
+      }
       if (step.isPassComplete()
           || slice.isStalled()
           || byteCount >= maxByteCount
           || Thread.currentThread().isInterrupted()) {
-        return new Step(byteCount, step.passByteCount(), step.isPassComplete());
+        return new Step(byteCount, step.passByteCount(), step.isPassComplete(), COVERAGE);
       }
     }
   }
@@ -207,6 +223,24 @@ final class MysqlCopyReader
     }
   }
 
+  /**
+   * Has its own session, so that it delays no poll. A failure leaves the pass of the rows valid.
+   */
+  private void lookUpIndexedRows() {
+    Map<TableName, TableSchema> schemas = new HashMap<>();
+    try (var _ = acquireLock()) {
+      follower
+          .getTables()
+          .forEach(
+              table -> table.findSchema().ifPresent(schema -> schemas.put(schema.name(), schema)));
+    }
+    try (Session session = copy.openSession()) {
+      rotation.runPass(new IndexLookups(session, schemas));
+    } catch (IOException e) {
+      LOGGER.warn("Cannot check the secondary indexes: {}", e.getMessage());
+    }
+  }
+
   private Visibility readChanges(CopyBatch batch) {
     RowSink sink = new BatchSink(batch);
     long startNanos = System.nanoTime();
@@ -256,6 +290,14 @@ final class MysqlCopyReader
         } else if (watermark != null) {
           shard.setWatermark(watermark);
         }
+        rotation.getDamagedIndexes().stream()
+            .filter(
+                index ->
+                    table.findSchema().map(TableSchema::name).equals(Optional.of(index.table())))
+            .findFirst()
+            .ifPresent(
+                index ->
+                    shard.addCondition(new CopyCondition.StorageDamaged(index.describeDamage())));
       }
     }
   }

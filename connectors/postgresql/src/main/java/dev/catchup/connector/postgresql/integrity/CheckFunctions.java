@@ -58,7 +58,8 @@ record CheckFunctions(
               + (hasDataChecksums ? "EXECUTE on " + PAGE_FUNCTION_NAME : "data_checksums"));
     }
     if (indexFunction == null) {
-      detail.add("the index check needs EXECUTE on bt_index_check");
+      detail.add(
+          "without EXECUTE on bt_index_check, each scrub looks up only some rows through the indexes");
     } else if (!unsupportedIndexes.isEmpty()) {
       StoredRelation index = unsupportedIndexes.getFirst();
       detail.add(

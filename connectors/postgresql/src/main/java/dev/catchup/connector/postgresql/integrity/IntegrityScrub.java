@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql.integrity;
 
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.LazyConnection;
+import dev.catchup.connector.support.file.IndexRotation;
 import dev.catchup.spi.ScrubCoverage;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -29,6 +30,7 @@ public final class IntegrityScrub implements AutoCloseable {
   private final Map<String, Long> byteCountsByTable = new HashMap<>();
   private final Deque<String> remainingTables = new ArrayDeque<>();
   private final List<StoredRelation> unsupportedIndexes = new ArrayList<>();
+  private final IndexRotation<IndexLookups.Index, Long> rotation = new IndexRotation<>();
   private CheckFunctions functions = CheckFunctions.NONE;
 
   /** The checks of the first remaining table; null until they are listed. */
@@ -41,7 +43,13 @@ public final class IntegrityScrub implements AutoCloseable {
 
   /** Returns the damage of a table, and the remedy, until a pass has ended without it. */
   public Optional<String> findDamage(String tableName) {
-    return Optional.ofNullable(damageByTable.get(tableName));
+    return Optional.ofNullable(damageByTable.get(tableName))
+        .or(
+            () ->
+                rotation.getDamagedIndexes().stream()
+                    .filter(index -> index.tableName().equals(tableName))
+                    .findFirst()
+                    .map(IndexLookups.Index::describeDamage));
   }
 
   /** Returns what the last pass has covered. */
@@ -61,9 +69,15 @@ public final class IntegrityScrub implements AutoCloseable {
   public void beginPass(List<String> tableNames) throws IOException {
     try {
       functions = CheckFunctions.readFunctions(connection.getConnection());
+      if (functions.indexFunction() == null || !rotation.getDamagedIndexes().isEmpty()) {
+        rotation.runPass(new IndexLookups(connection.getConnection(), tableNames));
+      }
     } catch (SQLException e) {
       close();
       throw Database.convertException(e);
+    } catch (IOException e) {
+      close();
+      throw e;
     }
     unsupportedIndexes.clear();
     if (functions.permitsPageCheck() || functions.indexFunction() != null) {
