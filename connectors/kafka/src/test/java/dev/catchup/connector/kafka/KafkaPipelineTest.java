@@ -306,7 +306,9 @@ class KafkaPipelineTest {
     Path replica = copyReplica(logDirectory, "00000000000000000001.log");
     Files.writeString(replica.resolve("leader-epoch-checkpoint"), "0\n1\n0 1\n");
     if (hasCheckpoint) {
-      setTopicConfig("retention.bytes", "1000000");
+      // The copy exceeds 90% of this limit, and the leader would fall below it by a removal.
+      long size = Files.size(replica.resolve("00000000000000000001.log"));
+      setTopicConfig("retention.bytes", String.valueOf(size + 1));
     }
     auditor.replaceInConfig(cluster.getLogDirectory(0).toString(), logDirectory.toString());
     if (!hasCheckpoint) {

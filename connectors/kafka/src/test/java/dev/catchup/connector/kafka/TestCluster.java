@@ -56,13 +56,18 @@ public final class TestCluster implements AutoCloseable {
   private final Admin admin;
 
   public TestCluster(Path directory, int brokerCount) throws Exception {
+    this(directory, brokerCount, "");
+  }
+
+  /** Appends {@code otherSettings} to each broker's properties. */
+  public TestCluster(Path directory, int brokerCount, String otherSettings) throws Exception {
     this.directory = directory;
     processes = new Process[brokerCount];
     generateKeyStore();
     String clusterId = Uuid.randomUuid().toString();
     for (int id = 0; id < brokerCount; id++) {
       ports.add(findFreePort());
-      String configFile = writeConfig(id);
+      String configFile = writeConfig(id, otherSettings);
       String[] arguments = {"format", "-t", clusterId, "-c", configFile};
       assertThat(StorageTool.execute(arguments, System.out))
           .as("exit code of the storage tool")
@@ -234,7 +239,7 @@ public final class TestCluster implements AutoCloseable {
     return directory.resolve(id + ".properties");
   }
 
-  private String writeConfig(int id) throws IOException {
+  private String writeConfig(int id, String otherSettings) throws IOException {
     String config =
         """
         node.id=%d
@@ -287,7 +292,7 @@ public final class TestCluster implements AutoCloseable {
                 PASSWORD,
                 id == 1 ? 2000 : 6000,
                 id == 2 ? Integer.MAX_VALUE : 100);
-    return Files.writeString(getConfigFile(id), config).toString();
+    return Files.writeString(getConfigFile(id), config + otherSettings).toString();
   }
 
   private Process startJava(int id, String... arguments) throws IOException {

@@ -14,13 +14,9 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What the brokers may remove from the topic.
- *
- * @param minRetention no broker removes a segment that has a younger record from its disk
- */
+/** What the brokers may remove from the topic. */
 public record CleanupPolicy(
-    boolean isCompacted, boolean isTrimmed, Duration deleteRetention, Duration minRetention) {
+    boolean isCompacted, boolean isTrimmed, Duration deleteRetention, Retention retention) {
   /** A broker's answer for one topic; {@code policy} is null after an {@code error}. */
   public record Result(@Nullable CleanupPolicy policy, Errors error) {}
 
@@ -31,8 +27,6 @@ public record CleanupPolicy(
           TopicConfig.REMOTE_LOG_STORAGE_ENABLE_CONFIG,
           TopicConfig.RETENTION_BYTES_CONFIG,
           TopicConfig.RETENTION_MS_CONFIG);
-
-  public static final Duration UNLIMITED = Duration.ofMillis(Long.MAX_VALUE);
 
   public static Map<String, KafkaFuture<CleanupPolicy>> describePolicies(
       Admin admin, Set<String> topics) {
@@ -55,19 +49,28 @@ public record CleanupPolicy(
         policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
         policy.contains(TopicConfig.CLEANUP_POLICY_DELETE),
         parseDuration(config, TopicConfig.DELETE_RETENTION_MS_CONFIG),
-        parseMinRetention(config));
+        parseRetention(config, policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)));
   }
 
-  private static Duration parseMinRetention(Config config) {
+  private static Retention parseRetention(Config config, boolean isCompacted) {
     ConfigEntry remoteStorage = config.get(TopicConfig.REMOTE_LOG_STORAGE_ENABLE_CONFIG);
-    ConfigEntry sizeLimit = config.get(TopicConfig.RETENTION_BYTES_CONFIG);
-    if (sizeLimit == null
-        || !sizeLimit.value().startsWith("-")
-        || (remoteStorage != null && Boolean.parseBoolean(remoteStorage.value()))) {
-      return Duration.ZERO;
+    boolean isTiered = remoteStorage != null && Boolean.parseBoolean(remoteStorage.value());
+    long millis = parseLimit(config, TopicConfig.RETENTION_MS_CONFIG);
+    long byteCount = parseLimit(config, TopicConfig.RETENTION_BYTES_CONFIG);
+    if (isTiered) {
+      millis = Math.min(millis, parseLimit(config, TopicConfig.LOCAL_LOG_RETENTION_MS_CONFIG));
+      byteCount = Math.min(byteCount, parseLimit(config, TopicConfig.LOCAL_LOG_RETENTION_BYTES_CONFIG));
     }
-    Duration retention = parseDuration(config, TopicConfig.RETENTION_MS_CONFIG);
-    return retention.isNegative() ? UNLIMITED : retention;
+    // The cleaner may have shrunk a log since it exceeded the limit.
+    return new Retention(
+        Duration.ofMillis(millis), isCompacted && byteCount < Long.MAX_VALUE ? 0 : byteCount, isTiered);
+  }
+
+  /** A negative value sets no limit of its own. One that the broker omits may be any. */
+  private static long parseLimit(Config config, String name) {
+    ConfigEntry entry = config.get(name);
+    long limit = entry == null ? 0 : Long.parseLong(entry.value());
+    return limit < 0 ? Long.MAX_VALUE : limit;
   }
 
   private static Duration parseDuration(Config config, String name) {

@@ -62,13 +62,14 @@ final class BrokerLogReader
   /** When the last read ended that delivered all of a replica's committed records. */
   private final Map<ShardId, Long> provenNanosByShard = new HashMap<>();
 
-  private final RetentionCheck retention = new RetentionCheck();
+  private final RetentionCheck retention;
   private final ScrubQueue scrubber;
   private HighWatermarkCheckpoint checkpoint = HighWatermarkCheckpoint.EMPTY;
 
   BrokerLogReader(BrokerLog log, Set<ShardId> shards, RowHasher hasher) throws IOException {
     this.log = log;
     this.hasher = hasher;
+    retention = new RetentionCheck(log.directory());
     decoders = new DecoderPool(hasher, Runtime.getRuntime().availableProcessors());
     leaders = log.cluster() == null ? null : new LeaderClient(log.cluster());
     scrubber =

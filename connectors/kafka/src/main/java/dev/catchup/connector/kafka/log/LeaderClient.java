@@ -1,5 +1,7 @@
 package dev.catchup.connector.kafka.log;
 
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import dev.catchup.connector.kafka.client.Retention;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -112,11 +114,11 @@ final class LeaderClient implements AutoCloseable {
   }
 
   /**
-   * Returns the age below which each topic's policy removes no segment.
+   * Returns the limits within which each topic's policy removes no segment.
    *
    * @param waits false to take the answers to an earlier call, so that no read is delayed
    */
-  Map<String, Duration> fetchRetentions(Set<String> topics, boolean waits)
+  Map<String, Retention> fetchRetentions(Set<String> topics, boolean waits)
       throws InterruptedIOException {
     Admin client = connectCluster();
     if (client == null) {
@@ -125,13 +127,13 @@ final class LeaderClient implements AutoCloseable {
     if (waits || policyRequests.isEmpty()) {
       policyRequests = CleanupPolicy.describePolicies(client, topics);
     }
-    Map<String, Duration> retentions = new HashMap<>();
+    Map<String, Retention> retentions = new HashMap<>();
     if (waits || policyRequests.values().stream().allMatch(Future::isDone)) {
       awaitResponses(policyRequests)
           .forEach(
               (topic, policy) ->
                   retentions.put(
-                      topic, policy.isTrimmed() ? policy.minRetention() : CleanupPolicy.UNLIMITED));
+                      topic, policy.isTrimmed() ? policy.retention() : Retention.UNLIMITED));
       policyRequests = Map.of();
     }
     return retentions;
@@ -158,6 +160,29 @@ final class LeaderClient implements AutoCloseable {
         .forEach(
             (partition, first) ->
                 offsets.put(partition, first.offset() < 0 ? Long.MAX_VALUE : first.offset()));
+    return offsets;
+  }
+
+  /** Returns the offset from which on the remote storage has no record of each partition. */
+  Map<TopicPartition, Long> fetchTierEndOffsets(Set<TopicPartition> partitions)
+      throws InterruptedIOException {
+    Admin client = partitions.isEmpty() ? null : connectCluster();
+    if (client == null) {
+      return Map.of();
+    }
+    ListOffsetsResult result = client.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latestTiered()));
+    long deadlineNanos = System.nanoTime() + RESPONSE_TIMEOUT.toNanos();
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      KafkaFuture<ListOffsetsResultInfo> request = result.partitionResult(partition);
+      ListOffsetsResultInfo last = awaitResponse(request, deadlineNanos - System.nanoTime());
+      if (last != null) {
+        offsets.put(partition, last.offset() + 1);
+      } else if (request.isCompletedExceptionally()
+          && request.toCompletionStage().toCompletableFuture().exceptionNow() instanceof UnsupportedVersionException) {
+        offsets.put(partition, Long.MAX_VALUE); // A broker before 3.9 does not tell.
+      }
+    }
     return offsets;
   }
 

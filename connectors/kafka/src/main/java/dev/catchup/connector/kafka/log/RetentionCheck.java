@@ -1,8 +1,11 @@
 package dev.catchup.connector.kafka.log;
 
+import com.google.common.collect.Sets;
+import java.util.OptionalLong;
+import java.nio.file.Path;
+import dev.catchup.connector.kafka.client.Retention;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Comparators;
 import dev.catchup.connector.kafka.proto.ReplicaStartProto;
 import dev.catchup.connector.kafka.proto.RetentionProto;
 import java.io.DataInput;
@@ -44,13 +47,18 @@ final class RetentionCheck {
   private final Map<TopicPartition, Start> startsByPartition = new HashMap<>();
 
   /** The lowest retention that was seen since shortly before each start was last confirmed. */
-  private final Map<TopicPartition, Duration> retentionsByPartition = new HashMap<>();
+  private final Map<TopicPartition, Retention> retentionsByPartition = new HashMap<>();
 
   /** The replicas whose policy has been read regularly since their start was last confirmed. */
   private final Set<TopicPartition> observedPartitions = new HashSet<>();
 
-  private Map<String, Duration> lastRetentions = Map.of();
+  private final Path logDirectory;
+  private Map<String, Retention> lastRetentions = Map.of();
   private long nextCheckNanos = System.nanoTime();
+
+  RetentionCheck(Path logDirectory) {
+    this.logDirectory = logDirectory;
+  }
 
   void readCheckpoint(DataInput input) throws IOException {
     byte[] bytes = new byte[input.readInt()];
@@ -61,7 +69,12 @@ final class RetentionCheck {
           partition,
           new Start(start.getStartOffset(), start.getFirstOffset(), start.getIsLossProven()));
       if (start.hasRetentionMillis()) {
-        retentionsByPartition.put(partition, Duration.ofMillis(start.getRetentionMillis()));
+        retentionsByPartition.put(
+            partition,
+            new Retention(
+                Duration.ofMillis(start.getRetentionMillis()),
+                start.hasRetentionBytes() ? start.getRetentionBytes() : Long.MAX_VALUE,
+                start.getIsTiered()));
       }
     }
   }
@@ -83,9 +96,9 @@ final class RetentionCheck {
                   .setStartOffset(start.startOffset())
                   .setFirstOffset(start.firstOffset())
                   .setIsLossProven(start.isLossProven());
-          Duration retention = retentionsByPartition.get(partition);
+          Retention retention = retentionsByPartition.get(partition);
           if (retention != null) {
-            entry.setRetentionMillis(retention.toMillis());
+            entry.setRetentionMillis(retention.age().toMillis()).setRetentionBytes(retention.byteCount()).setIsTiered(retention.isTiered());
           }
           proto.addStarts(entry);
         });
@@ -123,7 +136,7 @@ final class RetentionCheck {
     if (dueOffsets.isEmpty() && !isDue) {
       return;
     }
-    Map<String, Duration> retentions =
+    Map<String, Retention> retentions =
         leaders.fetchRetentions(
             (isDue ? startOffsets : dueOffsets)
                 .keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet()),
@@ -134,33 +147,42 @@ final class RetentionCheck {
     nextCheckNanos = isDue ? System.nanoTime() + RECHECK_INTERVAL_NANOS : nextCheckNanos;
     retentionsByPartition.replaceAll(
         (partition, earlier) ->
-            Comparators.min(earlier, retentions.getOrDefault(partition.topic(), earlier)));
-    Map<TopicPartition, Duration> dueRetentions = new HashMap<>();
+            earlier.combine(retentions.getOrDefault(partition.topic(), earlier)));
+    Map<TopicPartition, Duration> dueAges = new HashMap<>();
+    Set<TopicPartition> tieredPartitions = new HashSet<>();
     for (TopicPartition partition : dueOffsets.keySet()) {
-      Duration retention = retentions.get(partition.topic());
-      if (retention != null) {
-        dueRetentions.put(partition, retentionsByPartition.getOrDefault(partition, retention));
+      Retention present = retentions.get(partition.topic());
+      if (present != null) {
+        Retention lowest = retentionsByPartition.getOrDefault(partition, present);
+        readByteCount(partition).ifPresent(size -> dueAges.put(partition, lowest.computeMinAge(size)));
+        if (lowest.isTiered()) {
+          tieredPartitions.add(partition);
+        }
       }
     }
+    Map<TopicPartition, Long> tierEndOffsets = leaders.fetchTierEndOffsets(tieredPartitions);
+    dueAges.keySet().removeAll(Sets.difference(tieredPartitions, tierEndOffsets.keySet()));
     leaders
-        .fetchRetainedOffsets(dueRetentions)
+        .fetchRetainedOffsets(dueAges)
         .forEach(
-            (partition, retainedOffset) ->
-                updateStart(
-                    partition,
-                    requireNonNull(dueOffsets.get(partition)),
-                    retainedOffset,
-                    recordedOffsets.applyAsLong(partition)));
+            (partition, retainedOffset) -> {
+              long startOffset = requireNonNull(dueOffsets.get(partition));
+              // The record of a tiered replica's start includes its remote segments.
+              updateStart(
+                  partition,
+                  startOffset,
+                  Math.max(retainedOffset, tierEndOffsets.getOrDefault(partition, 0L)),
+                  tieredPartitions.contains(partition) ? startOffset : recordedOffsets.applyAsLong(partition));
+            });
     startOffsets.forEach(
         (partition, startOffset) -> {
-          Duration retention = retentions.get(partition.topic());
+          Retention retention = retentions.get(partition.topic());
           if (retention != null && findStart(partition, startOffset) != null) {
             observedPartitions.add(partition);
             // A broker applies a new policy a little later than another states it.
             retentionsByPartition.put(
                 partition,
-                Comparators.min(
-                    retention, lastRetentions.getOrDefault(partition.topic(), retention)));
+                retention.combine(lastRetentions.getOrDefault(partition.topic(), retention)));
           }
         });
     lastRetentions = isDue ? retentions : lastRetentions;
@@ -170,6 +192,20 @@ final class RetentionCheck {
   @Nullable Start findStart(TopicPartition partition, long startOffset) {
     Start start = startOffset == 0 ? COMPLETE : startsByPartition.get(partition);
     return start != null && start.startOffset() == startOffset ? start : null;
+  }
+
+  /** Returns empty if the broker is changing the files; the next read asks again. */
+  private OptionalLong readByteCount(TopicPartition partition) {
+    SegmentFiles files = new SegmentFiles(logDirectory.resolve(partition.toString()));
+    try {
+      long byteCount = 0;
+      for (long baseOffset : files.listBaseOffsets()) {
+        byteCount += files.readVersion(baseOffset).size();
+      }
+      return OptionalLong.of(byteCount);
+    } catch (IOException _) {
+      return OptionalLong.empty();
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.catchup.connector.kafka.source;
 
+import dev.catchup.connector.kafka.client.Retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.contract.MapOptions;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class PartitionLogTest {
 
   private static final CleanupPolicy POLICY =
-      new CleanupPolicy(false, true, Duration.ZERO, Duration.ZERO);
+      new CleanupPolicy(false, true, Duration.ZERO, Retention.UNLIMITED);
 
   private final SourceRecorder sink = new SourceRecorder();
   private final SourceBatch.Shard output =
