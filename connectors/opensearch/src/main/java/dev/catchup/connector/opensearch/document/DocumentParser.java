@@ -27,12 +27,14 @@ public final class DocumentParser {
   private final Mapping mapping;
   private final List<String> probeBatches;
   private final String sort;
+  private final SemanticText semanticText;
 
   private DocumentParser(DocumentFormat format, Mapping mapping) {
     this.format = format;
     this.mapping = mapping;
     probeBatches = mapping.formatProbeBatches();
     sort = mapping.formatSort();
+    semanticText = new SemanticText(mapping.listPathsOfType("semantic_text"));
   }
 
   public static DocumentParser fetchMapping(
@@ -137,6 +139,7 @@ public final class DocumentParser {
         hit.get("_source") instanceof ObjectNode stored
             ? stored
             : RestClient.JSON.createObjectNode();
+    semanticText.restoreValues(source);
     String id = hit.required(DocumentFormat.ID_FIELD).asString();
     RecordLayout.Identity identity = identifyDocument(id, source);
     boolean isMisrouted = isMisrouted(hit, id, source);

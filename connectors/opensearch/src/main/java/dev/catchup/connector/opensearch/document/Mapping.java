@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -208,6 +209,13 @@ final class Mapping {
                         .anyMatch(field -> (path + ".").startsWith(field.name() + ".")))
         .sorted()
         .toList();
+  }
+
+  Set<String> listPathsOfType(String type) {
+    return fieldsByPath.values().stream()
+        .filter(field -> field.getType().equals(type))
+        .map(MappedField::path)
+        .collect(Collectors.toSet());
   }
 
   boolean isCopyTarget(String path) {

@@ -1,0 +1,71 @@
+package dev.catchup.connector.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Intact sinks of a Debezium topic that have a row which a damaged sink would have too. */
+class AmbiguousSinkTest {
+  private static final String ROW = "{\"title\":\"title\"}";
+
+  private final String topic = "topic-" + UUID.randomUUID();
+  private final Map<String, String> titlesByKey =
+      InMemorySinkConnector.getTable(topic).titlesByKey();
+
+  @TempDir Path directory;
+
+  @Test
+  @ExpectedToFail(value = "L28", withExceptions = AssertionError.class)
+  void blamesNoSinkThatKeepsMarkedRowWithoutSoftDeletes() throws Exception {
+    assertThat(auditSink("extra", ROW, "{\"title\":\"title\",\"__deleted\":\"true\"}"))
+        .doesNotContain("MISSING");
+  }
+
+  @Test
+  @ExpectedToFail(value = "L29", withExceptions = AssertionError.class)
+  void blamesNoSinkForRowsFromBeforeARename() throws Exception {
+    assertThat(auditSink("other", "{\"op\":\"u\",\"after\":%s}".formatted(ROW)))
+        .doesNotContain("MISSING");
+  }
+
+  /** Returns the first verdict that names a finding or an option, of a sink with two rows. */
+  private String auditSink(String key, String... events) throws Exception {
+    TestCluster cluster = TestCluster.getSharedCluster();
+    cluster.getTopics().createTopic(new NewTopic(topic, Map.of(0, List.of(0))));
+    try (var producer = cluster.createProducer(Map.of())) {
+      for (String event : events) {
+        producer.send(new ProducerRecord<>(topic, key, event)).get();
+      }
+      producer.send(new ProducerRecord<>(topic, "other", ROW)).get();
+    }
+    titlesByKey.putAll(Map.of("other", "title", "extra", "title"));
+    var offsets = Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(events.length + 1));
+    cluster.getAdmin().alterConsumerGroupOffsets(topic, offsets).all().get();
+    String options =
+        "topic: %s, bootstrap_servers: '%s'".formatted(topic, cluster.getBootstrapServers());
+    try (var auditor =
+        new TestAuditor(
+            directory,
+            "{connector: kafka, options: {format: debezium, %s}}".formatted(options),
+            "{sink: {gap_timeout: 1s, projection: {fields: {title: string}}}}",
+            "[{view: sink, connector: memory, options: {table: %1$s}, watermark_source: {connector: kafka, options: {group: %1$s, %2$s}}}]"
+                .formatted(topic, options))) {
+      return await()
+          .ignoreExceptions()
+          .until(
+              () -> auditor.fetchJson("status/sink/0").toString(),
+              text -> text.matches(".*(MISSING|soft_deletes|scope: retained).*"));
+    }
+  }
+}
