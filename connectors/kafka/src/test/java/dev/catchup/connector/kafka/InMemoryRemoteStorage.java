@@ -5,9 +5,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.server.log.remote.storage.LogSegmentData;
 import org.apache.kafka.server.log.remote.storage.RemoteLogSegmentMetadata;
 import org.apache.kafka.server.log.remote.storage.RemoteStorageException;
@@ -41,7 +41,8 @@ public final class InMemoryRemoteStorage implements RemoteStorageManager {
 
   @Override
   public InputStream fetchLogSegment(RemoteLogSegmentMetadata segment, int start, int end) {
-    return new ByteArrayInputStream(filesByKey.get(segment.remoteLogSegmentId()), start, end + 1 - start);
+    return new ByteArrayInputStream(
+        filesByKey.get(segment.remoteLogSegmentId()), start, end + 1 - start);
   }
 
   @Override

@@ -45,7 +45,6 @@ import tools.jackson.databind.json.JsonMapper;
  */
 @Execution(ExecutionMode.CONCURRENT)
 class KafkaPipelineTest {
-
   private static TestCluster cluster;
   private static Admin admin;
 
@@ -306,9 +305,7 @@ class KafkaPipelineTest {
     Path replica = copyReplica(logDirectory, "00000000000000000001.log");
     Files.writeString(replica.resolve("leader-epoch-checkpoint"), "0\n1\n0 1\n");
     if (hasCheckpoint) {
-      // The copy exceeds 90% of this limit, and the leader would fall below it by a removal.
-      long size = Files.size(replica.resolve("00000000000000000001.log"));
-      setTopicConfig("retention.bytes", String.valueOf(size + 1));
+      setTopicConfig("retention.bytes", Files.size(replica.resolve("%020d.log".formatted(1))) + 1);
     }
     auditor.replaceInConfig(cluster.getLogDirectory(0).toString(), logDirectory.toString());
     if (!hasCheckpoint) {
@@ -443,7 +440,8 @@ class KafkaPipelineTest {
     return replica;
   }
 
-  private void setTopicConfig(String name, String value) throws Exception {
+  private void setTopicConfig(String name, Object setting) throws Exception {
+    String value = setting.toString();
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
     admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();

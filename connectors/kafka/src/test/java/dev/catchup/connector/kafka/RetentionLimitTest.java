@@ -7,6 +7,7 @@ import dev.catchup.connector.kafka.log.SegmentFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,16 @@ class RetentionLimitTest {
   @Test
   void findsLostSegmentThatRemoteStorageLacks() throws Exception {
     topic = "offline-" + topic;
-    Files.delete(auditCopyOfTwoSegments(Map.of(TIERED, "true")));
+    Path segment = auditCopyOfTwoSegments(Map.of(TIERED, "true"));
+    // Only a policy that the reader has seen before proves this loss, and it reads that in its
+    // rounds.
+    Instant observedTime = Instant.now().plusSeconds(4);
+    auditor.waitForStatus(
+        "replica",
+        0,
+        "CAUGHT_UP",
+        verdict -> Instant.parse(verdict.at("/source/time").asString()).isAfter(observedTime));
+    Files.delete(segment);
 
     auditor.waitForFinding("replica", "absent", "0");
   }
@@ -85,7 +95,12 @@ class RetentionLimitTest {
     await()
         .until(
             () ->
-                cluster.getAdmin().listOffsets(Map.of(partition, OffsetSpec.latestTiered())).partitionResult(partition).get().offset()
+                cluster
+                        .getAdmin()
+                        .listOffsets(Map.of(partition, OffsetSpec.latestTiered()))
+                        .partitionResult(partition)
+                        .get()
+                        .offset()
                     == 0);
     Files.delete(segment);
 
@@ -109,7 +124,8 @@ class RetentionLimitTest {
   @ExpectedToFail(value = "L21", withExceptions = AssertionError.class)
   void findsLostSegmentOfCompactedLogBelowItsSizeLimit() throws Exception {
     Files.delete(
-        auditCopyOfTwoSegments(Map.of("retention.bytes", "1000000", "cleanup.policy", "compact,delete")));
+        auditCopyOfTwoSegments(
+            Map.of("retention.bytes", "1000000", "cleanup.policy", "compact,delete")));
 
     String verdict =
         await()
@@ -125,7 +141,8 @@ class RetentionLimitTest {
     writeRecords(0, 2);
     SegmentFiles original = new SegmentFiles(cluster.getLogDirectory(0).resolve(topic + "-0"));
     Path logDirectory = directory.resolve("logs");
-    SegmentFiles copy = new SegmentFiles(Files.createDirectories(logDirectory.resolve(topic + "-0")));
+    SegmentFiles copy =
+        new SegmentFiles(Files.createDirectories(logDirectory.resolve(topic + "-0")));
     for (long baseOffset : original.listBaseOffsets()) {
       Files.copy(original.getFile(baseOffset), copy.getFile(baseOffset));
     }
@@ -152,7 +169,8 @@ class RetentionLimitTest {
   }
 
   private void startAuditor(Path logDirectory) throws Exception {
-    String options = "topic: %s, bootstrap_servers: '%s'".formatted(topic, cluster.getBootstrapServers());
+    String options =
+        "topic: %s, bootstrap_servers: '%s'".formatted(topic, cluster.getBootstrapServers());
     auditor =
         new TestAuditor(
             directory,
@@ -164,7 +182,10 @@ class RetentionLimitTest {
 
   private void waitForScope(long expectedPosition) throws Exception {
     auditor.waitForStatus(
-        "replica", 0, "CAUGHT_UP", verdict -> verdict.path("scope_from_position").asLong(0) == expectedPosition);
+        "replica",
+        0,
+        "CAUGHT_UP",
+        verdict -> verdict.path("scope_from_position").asLong(0) == expectedPosition);
     auditor.assertNoFinding("replica", Duration.ZERO);
   }
 }

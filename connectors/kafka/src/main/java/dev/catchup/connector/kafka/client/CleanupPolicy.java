@@ -59,11 +59,14 @@ public record CleanupPolicy(
     long byteCount = parseLimit(config, TopicConfig.RETENTION_BYTES_CONFIG);
     if (isTiered) {
       millis = Math.min(millis, parseLimit(config, TopicConfig.LOCAL_LOG_RETENTION_MS_CONFIG));
-      byteCount = Math.min(byteCount, parseLimit(config, TopicConfig.LOCAL_LOG_RETENTION_BYTES_CONFIG));
+      byteCount =
+          Math.min(byteCount, parseLimit(config, TopicConfig.LOCAL_LOG_RETENTION_BYTES_CONFIG));
     }
     // The cleaner may have shrunk a log since it exceeded the limit.
     return new Retention(
-        Duration.ofMillis(millis), isCompacted && byteCount < Long.MAX_VALUE ? 0 : byteCount, isTiered);
+        Duration.ofMillis(millis),
+        isCompacted && byteCount < Long.MAX_VALUE ? 0 : byteCount,
+        isTiered);
   }
 
   /** A negative value sets no limit of its own. One that the broker omits may be any. */

@@ -16,7 +16,9 @@ public record Retention(Duration age, long byteCount, boolean isTiered) {
   /** Returns the limits that permit the removals of both. */
   public Retention combine(Retention other) {
     return new Retention(
-        Comparators.min(age, other.age), Math.min(byteCount, other.byteCount), isTiered || other.isTiered);
+        Comparators.min(age, other.age),
+        Math.min(byteCount, other.byteCount),
+        isTiered || other.isTiered);
   }
 
   /** Returns the age below which no record was removed from a replica that has this size now. */

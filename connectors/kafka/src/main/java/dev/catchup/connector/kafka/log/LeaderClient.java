@@ -1,7 +1,5 @@
 package dev.catchup.connector.kafka.log;
 
-import org.apache.kafka.common.errors.UnsupportedVersionException;
-import dev.catchup.connector.kafka.client.Retention;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -9,6 +7,7 @@ import dev.catchup.connector.kafka.client.BatchClient;
 import dev.catchup.connector.kafka.client.CleanupPolicy;
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.connector.kafka.client.LeaderHead;
+import dev.catchup.connector.kafka.client.Retention;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -37,6 +36,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -170,7 +170,8 @@ final class LeaderClient implements AutoCloseable {
     if (client == null) {
       return Map.of();
     }
-    ListOffsetsResult result = client.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latestTiered()));
+    ListOffsetsResult result =
+        client.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latestTiered()));
     long deadlineNanos = System.nanoTime() + RESPONSE_TIMEOUT.toNanos();
     Map<TopicPartition, Long> offsets = new HashMap<>();
     for (TopicPartition partition : partitions) {
@@ -179,7 +180,8 @@ final class LeaderClient implements AutoCloseable {
       if (last != null) {
         offsets.put(partition, last.offset() + 1);
       } else if (request.isCompletedExceptionally()
-          && request.toCompletionStage().toCompletableFuture().exceptionNow() instanceof UnsupportedVersionException) {
+          && request.toCompletionStage().toCompletableFuture().exceptionNow()
+              instanceof UnsupportedVersionException) {
         offsets.put(partition, Long.MAX_VALUE); // A broker before 3.9 does not tell.
       }
     }

@@ -1,21 +1,21 @@
 package dev.catchup.connector.kafka.log;
 
-import com.google.common.collect.Sets;
-import java.util.OptionalLong;
-import java.nio.file.Path;
-import dev.catchup.connector.kafka.client.Retention;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
+import dev.catchup.connector.kafka.client.Retention;
 import dev.catchup.connector.kafka.proto.ReplicaStartProto;
 import dev.catchup.connector.kafka.proto.RetentionProto;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -98,7 +98,10 @@ final class RetentionCheck {
                   .setIsLossProven(start.isLossProven());
           Retention retention = retentionsByPartition.get(partition);
           if (retention != null) {
-            entry.setRetentionMillis(retention.age().toMillis()).setRetentionBytes(retention.byteCount()).setIsTiered(retention.isTiered());
+            entry
+                .setRetentionMillis(retention.age().toMillis())
+                .setRetentionBytes(retention.byteCount())
+                .setIsTiered(retention.isTiered());
           }
           proto.addStarts(entry);
         });
@@ -148,32 +151,7 @@ final class RetentionCheck {
     retentionsByPartition.replaceAll(
         (partition, earlier) ->
             earlier.combine(retentions.getOrDefault(partition.topic(), earlier)));
-    Map<TopicPartition, Duration> dueAges = new HashMap<>();
-    Set<TopicPartition> tieredPartitions = new HashSet<>();
-    for (TopicPartition partition : dueOffsets.keySet()) {
-      Retention present = retentions.get(partition.topic());
-      if (present != null) {
-        Retention lowest = retentionsByPartition.getOrDefault(partition, present);
-        readByteCount(partition).ifPresent(size -> dueAges.put(partition, lowest.computeMinAge(size)));
-        if (lowest.isTiered()) {
-          tieredPartitions.add(partition);
-        }
-      }
-    }
-    Map<TopicPartition, Long> tierEndOffsets = leaders.fetchTierEndOffsets(tieredPartitions);
-    dueAges.keySet().removeAll(Sets.difference(tieredPartitions, tierEndOffsets.keySet()));
-    leaders
-        .fetchRetainedOffsets(dueAges)
-        .forEach(
-            (partition, retainedOffset) -> {
-              long startOffset = requireNonNull(dueOffsets.get(partition));
-              // The record of a tiered replica's start includes its remote segments.
-              updateStart(
-                  partition,
-                  startOffset,
-                  Math.max(retainedOffset, tierEndOffsets.getOrDefault(partition, 0L)),
-                  tieredPartitions.contains(partition) ? startOffset : recordedOffsets.applyAsLong(partition));
-            });
+    explainStarts(dueOffsets, retentions, recordedOffsets, leaders);
     startOffsets.forEach(
         (partition, startOffset) -> {
           Retention retention = retentions.get(partition.topic());
@@ -192,6 +170,43 @@ final class RetentionCheck {
   @Nullable Start findStart(TopicPartition partition, long startOffset) {
     Start start = startOffset == 0 ? COMPLETE : startsByPartition.get(partition);
     return start != null && start.startOffset() == startOffset ? start : null;
+  }
+
+  private void explainStarts(
+      Map<TopicPartition, Long> dueOffsets,
+      Map<String, Retention> retentions,
+      ToLongFunction<TopicPartition> recordedOffsets,
+      LeaderClient leaders)
+      throws InterruptedIOException {
+    Map<TopicPartition, Duration> dueAges = new HashMap<>();
+    Set<TopicPartition> tieredPartitions = new HashSet<>();
+    for (TopicPartition partition : dueOffsets.keySet()) {
+      Retention present = retentions.get(partition.topic());
+      if (present != null) {
+        Retention lowest = retentionsByPartition.getOrDefault(partition, present);
+        readByteCount(partition)
+            .ifPresent(size -> dueAges.put(partition, lowest.computeMinAge(size)));
+        if (lowest.isTiered()) {
+          tieredPartitions.add(partition);
+        }
+      }
+    }
+    Map<TopicPartition, Long> tierEndOffsets = leaders.fetchTierEndOffsets(tieredPartitions);
+    dueAges.keySet().removeAll(Sets.difference(tieredPartitions, tierEndOffsets.keySet()));
+    leaders
+        .fetchRetainedOffsets(dueAges)
+        .forEach(
+            (partition, retainedOffset) -> {
+              long startOffset = requireNonNull(dueOffsets.get(partition));
+              // The record of a tiered replica's start includes its remote segments.
+              updateStart(
+                  partition,
+                  startOffset,
+                  Math.max(retainedOffset, tierEndOffsets.getOrDefault(partition, 0L)),
+                  tieredPartitions.contains(partition)
+                      ? startOffset
+                      : recordedOffsets.applyAsLong(partition));
+            });
   }
 
   /** Returns empty if the broker is changing the files; the next read asks again. */

@@ -1,6 +1,5 @@
 package dev.catchup.connector.kafka.source;
 
-import dev.catchup.connector.kafka.client.Retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.contract.MapOptions;
@@ -10,6 +9,7 @@ import dev.catchup.connector.kafka.client.CleanupPolicy;
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.connector.kafka.client.LeaderHead;
 import dev.catchup.connector.kafka.client.RecordFetcher;
+import dev.catchup.connector.kafka.client.Retention;
 import dev.catchup.connector.kafka.format.RecordFormat;
 import dev.catchup.connector.kafka.format.ToastSearch;
 import dev.catchup.spi.ShardId;

@@ -75,7 +75,8 @@ record IndexLookups(Session session, Map<TableName, TableSchema> schemas)
         start == null || start.length != schema.keyParts().size() ? new byte[0][] : start;
     List<byte[][]> rows = new ArrayList<>();
     try {
-      session.streamRows(formatQuery(index, schema.selectKeyColumns(), lastKey), row -> rows.add(row));
+      session.streamRows(
+          formatQuery(index, schema.selectKeyColumns(), lastKey), row -> rows.add(row));
     } catch (ServerException e) {
       LOGGER.info("Skipping the index {} of {}: {}", index.name(), index.table(), e.getMessage());
       return Optional.empty();

@@ -62,19 +62,6 @@ record IndexLookups(Connection connection, List<String> tableNames)
       SET LOCAL enable_bitmapscan = off; SET LOCAL jit = off
       """;
 
-  private static final String LOOKUP_QUERY =
-      """
-      WITH slice AS MATERIALIZED (
-          SELECT %2$s, array_agg(ctid) AS ctid FROM ONLY %1$s
-          WHERE ctid >= '(%4$d,0)' AND ctid < '(%5$d,0)' AND num_nulls(%2$s) = 0 GROUP BY %2$s),
-        share AS MATERIALIZED (SELECT 2 + %6$d / greatest(count(*), 1) AS row_count FROM slice)
-      SELECT count(*) > 0, pg_relation_size('%7$s') / current_setting('block_size')::int
-      FROM slice, share, LATERAL (
-        SELECT ARRAY(SELECT ctid FROM ONLY %1$s heap WHERE %3$s LIMIT share.row_count) AS tids
-        OFFSET 0) found
-      WHERE cardinality(found.tids) < share.row_count AND NOT found.tids @> slice.ctid
-      """;
-
   @Override
   public List<Index> listIndexes() throws IOException {
     try (PreparedStatement statement = connection.prepareStatement(INDEX_QUERY)) {
@@ -137,18 +124,29 @@ record IndexLookups(Connection connection, List<String> tableNames)
 
   private String formatQuery(String heapName, List<String> columns, long startPage)
       throws SQLException {
-    return LOOKUP_QUERY.formatted(
-        heapName,
-        String.join(", ", columns),
-        String.join(
-            " AND ",
-            columns.stream()
-                .map("heap.%1$s OPERATOR(pg_catalog.=) slice.%1$s"::formatted)
-                .toList()),
-        startPage,
-        startPage + SLICE_PAGE_COUNT,
-        MAX_FETCH_COUNT,
-        connection.unwrap(PGConnection.class).escapeLiteral(heapName));
+    return """
+      WITH slice AS MATERIALIZED (
+          SELECT %2$s, array_agg(ctid) AS ctid FROM ONLY %1$s
+          WHERE ctid >= '(%4$d,0)' AND ctid < '(%5$d,0)' AND num_nulls(%2$s) = 0 GROUP BY %2$s),
+        share AS MATERIALIZED (SELECT 2 + %6$d / greatest(count(*), 1) AS row_count FROM slice)
+      SELECT count(*) > 0, pg_relation_size('%7$s') / current_setting('block_size')::int
+      FROM slice, share, LATERAL (
+        SELECT ARRAY(SELECT ctid FROM ONLY %1$s heap WHERE %3$s LIMIT share.row_count) AS tids
+        OFFSET 0) found
+      WHERE cardinality(found.tids) < share.row_count AND NOT found.tids @> slice.ctid
+      """
+        .formatted(
+            heapName,
+            String.join(", ", columns),
+            String.join(
+                " AND ",
+                columns.stream()
+                    .map("heap.%1$s OPERATOR(pg_catalog.=) slice.%1$s"::formatted)
+                    .toList()),
+            startPage,
+            startPage + SLICE_PAGE_COUNT,
+            MAX_FETCH_COUNT,
+            connection.unwrap(PGConnection.class).escapeLiteral(heapName));
   }
 
   /** No query can name its index, and with another plan each lookup could read the whole table. */
