@@ -133,13 +133,13 @@ final class AgentPoller implements AutoCloseable {
     }
   }
 
-  private CollectRequest.Builder createRequest() {
+  private CollectRequest.Builder createRequest(BackupFilter backupFilter) {
     CollectRequest.Builder request =
         CollectRequest.newBuilder()
             .setAgentName(agentName)
             .setProtocolVersion(ProtocolVersion.CURRENT);
-    state
-        .read(locked -> locked.listBackups(agentName))
+    backupFilter
+        .selectDue(state.read(locked -> locked.listBackups(agentName)), System.nanoTime())
         .forEach(
             (viewShard, backup) ->
                 request.addBackups(
@@ -184,6 +184,7 @@ final class AgentPoller implements AutoCloseable {
     private volatile long deadlineNanos;
 
     private final GroupListCodec groupCodec = new GroupListCodec();
+    private final BackupFilter backupFilter = new BackupFilter();
     private OptionalLong cursor = OptionalLong.empty();
 
     /** The responses in a row that have assumed something which this monitor lacks. */
@@ -270,7 +271,7 @@ final class AgentPoller implements AutoCloseable {
       try {
         checkAddress();
         CollectRequest.Builder request =
-            createRequest()
+            createRequest(backupFilter)
                 .setMaxHoldMillis(Math.toIntExact(maxHoldMillis))
                 .setNeedsAllReports(incompleteCount > 0);
         cursor.ifPresent(request::setSinceCursor);
