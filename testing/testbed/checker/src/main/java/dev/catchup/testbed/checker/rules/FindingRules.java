@@ -27,6 +27,7 @@ final class FindingRules {
   private final List<Gap> gaps;
   private final Reporter reporter;
   private final GapMatcher matcher;
+  private final UncountedGaps uncountedGaps;
 
   /** The replies that listed exactly these findings, ordered by send time. */
   private final Map<List<Finding>, List<Exchange>> repliesByFindings = new HashMap<>();
@@ -39,11 +40,13 @@ final class FindingRules {
   /** Likewise, without the findings that may have meant another key at the same position. */
   private final long[] certainDetectionTimes;
 
-  /** The first reply and the last request that listed a finding. */
-  private record Lifetime(Exchange first, Exchange last) {
+  /** The first reply, with its findings, and the last request that listed a finding. */
+  private record Lifetime(Exchange first, List<Finding> firstListing, Exchange last) {
     Lifetime merge(Lifetime other) {
+      Lifetime earlier = first.replyTime() <= other.first.replyTime() ? this : other;
       return new Lifetime(
-          first.replyTime() <= other.first.replyTime() ? first : other.first,
+          earlier.first,
+          earlier.firstListing,
           last.sendTime() >= other.last.sendTime() ? last : other.last);
     }
   }
@@ -53,6 +56,7 @@ final class FindingRules {
     this.reporter = reporter;
     gaps = truth.gaps();
     matcher = new GapMatcher(gaps);
+    uncountedGaps = new UncountedGaps(gaps, matcher, repliesByFindings);
     detectionTimes = new long[gaps.size()];
     Arrays.fill(detectionTimes, Limits.NEVER);
     certainDetectionTimes = detectionTimes.clone();
@@ -71,7 +75,7 @@ final class FindingRules {
           findings.forEach(
               finding ->
                   lifetimes.merge(
-                      finding, new Lifetime(first, exchanges.getLast()), Lifetime::merge));
+                      finding, new Lifetime(first, findings, exchanges.getLast()), Lifetime::merge));
         });
   }
 
@@ -142,7 +146,18 @@ final class FindingRules {
         confirmedCount > finding.recordCount()
             ? matcher.findGapsWithSharedPosition(finding, matches)
             : new BitSet();
+    BitSet uncounted = new BitSet();
+    if (finding.recordCount() > 1 && confirmedCount > finding.recordCount()) {
+      BitSet candidates = new BitSet();
+      matches.stream()
+          .filter(index -> isConfirmed.test(gaps.get(index)))
+          .filter(index -> !isOverdueToClose(gaps.get(index), lifetime.first()))
+          .forEach(candidates::set);
+      uncounted.or(
+          uncountedGaps.findGaps(finding, candidates, lifetime.firstListing(), firstReadTime));
+    }
     matches.stream()
+        .filter(index -> !uncounted.get(index))
         .filter(index -> !isClosingAfterEarlierRepair(gaps.get(index), matches, lifetime))
         .forEach(index -> recordDetection(index, finding, lifetime, !ambiguous.get(index)));
     if (confirmedCount < Math.max(1, finding.recordCount())) {

@@ -111,6 +111,51 @@ final class FindingRulesTest {
         .isEqualTo(expectedRules);
   }
 
+  /**
+   * Six keys are skipped at 10 s. A range from the first to the last shrinks at 20 s, after the
+   * repair of the first, to the last two. So it omits three unrepaired keys.
+   */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "three uncounted and listed at the timeout, 3, 56-100, ''",
+    "one of the three was counted, 4, 56-100, P4/finding_forgotten",
+    "all were counted, 6, 56-100, P4/finding_forgotten",
+    "uncounted and listed late, 3, 75-100, P2/gap_not_reported",
+    "uncounted and never listed, 3, 101-101, P2/gap_not_reported",
+    "uncounted and then omitted by their own finding, 3, 56-60, P4/finding_forgotten"
+  })
+  void excusesNoMoreGapsThanARangeDoesNotCount(
+      String description, long recordCount, String listedPeriod, String expectedRules) {
+    List<Gap> gaps =
+        LongStream.rangeClosed(1, 6)
+            .mapToObj(
+                position -> {
+                  Moment start = createMoment(10);
+                  Moment end = position == 1 ? createMoment(19) : Moment.NEVER;
+                  return new Gap(
+                      KEY + position,
+                      LongList.of(position),
+                      true,
+                      Gap.Cause.UNAPPLIED_ENTRY,
+                      Set.of(GapKind.values()),
+                      start.earliest(),
+                      start,
+                      end,
+                      end,
+                      Set.of());
+                })
+            .toList();
+    Map<Finding, String> periods =
+        Map.of(
+            new Finding("f-1", "stale", 1, 6, recordCount, KEY + 1), "12-19",
+            new Finding("f-1", "stale", 5, 6, 2, KEY + 5), "20-100",
+            new Finding("f-2", "stale", 2, 4, 3, KEY + 2), listedPeriod);
+
+    assertThat(listViolatedRules(gaps, second -> selectFindings(periods, second)))
+        .as(description)
+        .isEqualTo(expectedRules);
+  }
+
   private static List<Finding> selectFindings(Map<Finding, String> periods, long second) {
     return periods.entrySet().stream()
         .filter(entry -> containsSecond(entry.getValue(), second))
