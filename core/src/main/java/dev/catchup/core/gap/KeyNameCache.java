@@ -23,6 +23,9 @@ final class KeyNameCache {
   private Set<KeyId> firstKeys = Set.of();
   private long changeCount;
 
+  /** The first keys without a name, or null until it is needed again. Each read asks for them. */
+  private @Nullable List<KeyId> unnamedKeys;
+
   /** Returns a number that grows with each name that is added. */
   long getChangeCount() {
     return changeCount;
@@ -35,6 +38,7 @@ final class KeyNameCache {
 
   /** Names the first key of each of a round's {@code groups}, and forgets the names not needed. */
   List<GapGroup> nameGroups(List<GapGroup> groups, Predicate<KeyId> isTracked) {
+    unnamedKeys = null;
     firstKeys = Set.copyOf(groups.stream().map(group -> group.firstKey().id()).toList());
     Predicate<KeyId> isNeeded = names.size() > MAX_SIZE ? firstKeys::contains : isTracked;
     names.keySet().removeIf(isNeeded.negate());
@@ -49,14 +53,15 @@ final class KeyNameCache {
   }
 
   List<KeyId> listKeysToRequest() {
-    return names.keySet().containsAll(firstKeys)
-        ? List.of()
-        : firstKeys.stream().filter(key -> !names.containsKey(key)).toList();
+    List<KeyId> unnamed = listUnnamedKeys();
+    return unnamed.isEmpty()
+        ? unnamed
+        : unnamed.stream().filter(key -> !names.containsKey(key)).toList();
   }
 
   /** Returns the first keys that the source does not have, and that were not searched yet. */
   List<KeyId> listKeysToSearch() {
-    return firstKeys.stream()
+    return listUnnamedKeys().stream()
         .filter(key -> names.containsKey(key) && findName(key) == null)
         .filter(key -> !keysSearchedInCopy.contains(key))
         .toList();
@@ -66,6 +71,14 @@ final class KeyNameCache {
     names.put(key, new KeyName(key, name));
     keysSearchedInCopy.add(key);
     changeCount++;
+  }
+
+  /** May include keys that were named since the last {@link #nameGroups}. */
+  private List<KeyId> listUnnamedKeys() {
+    if (unnamedKeys == null) {
+      unnamedKeys = firstKeys.stream().filter(key -> findName(key) == null).toList();
+    }
+    return unnamedKeys;
   }
 
   @Nullable String findName(KeyId key) {

@@ -2,8 +2,11 @@ package dev.catchup.core.report;
 
 import dev.catchup.core.finding.GroupDetails;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The gap table of one view-shard after a round.
@@ -57,16 +60,29 @@ public record GapSummary(
   }
 
   /**
-   * Returns whether this summary, as a report has it, would change no finding that {@code earlier}
-   * has not: it differs only in the gaps that were never confirmed.
+   * Returns the IDs of the groups whose findings this summary, as a report has it, may change after
+   * {@code earlier} has taken effect. Null stands for all groups.
    */
-  public boolean hasFindingsOf(GapSummary earlier) {
-    return detailsByGroupId.isEmpty()
-        && successorIds.equals(earlier.successorIds)
-        && adoption.equals(earlier.adoption)
-        && tableName.equals(earlier.tableName)
-        && hasResolvedInitialGaps == earlier.hasResolvedInitialGaps
-        && listGroupsWithId().equals(earlier.listGroupsWithId());
+  public @Nullable Set<Long> findChangedGroups(GapSummary earlier) {
+    if (!successorIds.isEmpty() || !tableName.equals(earlier.tableName)) {
+      return null;
+    }
+    List<GapGroup> own = listGroupsWithId();
+    List<GapGroup> other = earlier.listGroupsWithId();
+    int commonCount = Math.min(own.size(), other.size());
+    int start = 0;
+    while (start < commonCount && own.get(start).equals(other.get(start))) {
+      start++;
+    }
+    int suffixCount = 0;
+    while (start + suffixCount < commonCount
+        && own.reversed().get(suffixCount).equals(other.reversed().get(suffixCount))) {
+      suffixCount++;
+    }
+    Set<Long> ids = new HashSet<>(detailsByGroupId.keySet());
+    own.subList(start, own.size() - suffixCount).forEach(group -> ids.add(group.id()));
+    other.subList(start, other.size() - suffixCount).forEach(group -> ids.add(group.id()));
+    return ids;
   }
 
   private List<GapGroup> listGroupsWithId() {

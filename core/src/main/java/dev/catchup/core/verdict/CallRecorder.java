@@ -36,15 +36,13 @@ record CallRecorder(
           result != null
               && report.backup() == null
               && (row.latestReport == null || !row.latestReport.hasEvidenceOf(row.epoch));
-      boolean hasSameFindings =
-          result != null
-              && row.latestReport != null
-              && row.latestReport.hasFindingsOf(result, call);
+      Set<Long> changedIds =
+          result == null || row.latestReport == null
+              ? null
+              : row.latestReport.findChangedGroups(result, call);
       agent.hasMissingData |= !evidenceTable.recordReport(row, report, call);
-      if (hasSameFindings) {
-        findingPlanner.recordRound(call.agent(), row.viewShard);
-      } else if (result != null) {
-        findingPlanner.recordResult(call.agent(), row.viewShard, result);
+      if (result != null) {
+        findingPlanner.recordResult(call.agent(), row.viewShard, result, changedIds);
       }
     }
   }
@@ -55,7 +53,7 @@ record CallRecorder(
       ViewShardRow row = findOwnedRow(update.viewShard());
       if (row != null) {
         agent.hasMissingData |= !evidenceTable.recordUpdate(row, update, call);
-        findingPlanner.recordRound(call.agent(), row.viewShard);
+        findingPlanner.recordUpdate(call.agent(), row.viewShard);
       }
     }
   }

@@ -44,9 +44,10 @@ final class CommandBacklog {
     plannedCommands = commands;
   }
 
-  /** Records a batch that took effect. */
-  void recordBatch(Batch batch) {
-    if (!batch.commands().equals(plannedCommands)) {
+  /** Records a batch that took effect, and returns whether it is the one that was planned last. */
+  boolean recordBatch(Batch batch) {
+    boolean wasPlanned = batch.commands().equals(plannedCommands);
+    if (!wasPlanned) {
       clear();
     }
     plannedCounts.forEach(
@@ -57,6 +58,7 @@ final class CommandBacklog {
                     count == commands.size() ? null : commands.subList(count, commands.size())));
     plannedCounts.clear();
     plannedCommands = List.of();
+    return wasPlanned;
   }
 
   void clear() {

@@ -63,7 +63,9 @@ final class FindingPlanner {
     this.replicated = replicated;
   }
 
-  void recordResult(String owner, ViewShard viewShard, AuditResult result) {
+  /** {@code changedIds} are the groups that differ from the last result; null stands for all. */
+  void recordResult(
+      String owner, ViewShard viewShard, AuditResult result, @Nullable Set<Long> changedIds) {
     // After a loss of the log, the findings that agents return keep their IDs.
     for (GroupDetails details : result.gaps().detailsByGroupId().values()) {
       if (details.metadata() != null && details.metadata().id() > getLastFindingId()) {
@@ -71,20 +73,19 @@ final class FindingPlanner {
       }
     }
     offers.recordResult(owner, viewShard, result, getFindings());
-    if (result.gaps().groups().stream().anyMatch(group -> group.id() != GapGroup.NO_ID)
-        || !getFindings().getOpenFindings(viewShard).isEmpty()
-        || replicated.get().getRebuilds().isPending(viewShard)) {
-      unreconciled.add(viewShard);
+    boolean isDeferred = deferredByOwner.getOrDefault(owner, Set.of()).contains(viewShard);
+    if (isDeferred || replicated.get().getRebuilds().isPending(viewShard)) {
+      unreconciled.add(new ReconciliationQueue.Entry(viewShard, null));
+    } else if (changedIds != null
+        ? !changedIds.isEmpty()
+        : result.gaps().groups().stream().anyMatch(group -> group.id() != GapGroup.NO_ID)
+            || !getFindings().getOpenFindings(viewShard).isEmpty()) {
+      unreconciled.add(new ReconciliationQueue.Entry(viewShard, changedIds));
     }
   }
 
-  /** Stands for {@link #recordResult} if the result has the same findings as the last. */
-  void recordRound(String owner, ViewShard viewShard) {
-    offers.recordRound(owner, viewShard);
-    Set<ViewShard> deferred = deferredByOwner.get(owner);
-    if (deferred != null && deferred.remove(viewShard)) {
-      resumeViewShard(owner, viewShard);
-    }
+  void recordUpdate(String owner, ViewShard viewShard) {
+    offers.recordUpdate(owner, viewShard);
   }
 
   /** See {@link FindingRestorer#recordGroups}. */
@@ -122,7 +123,10 @@ final class FindingPlanner {
     offers.recordResponse(owner, nanos);
     Set<ViewShard> deferred = deferredByOwner.remove(owner);
     if (deferred != null) {
-      deferred.forEach(viewShard -> resumeViewShard(owner, viewShard));
+      for (ViewShard viewShard : deferred) {
+        unreconciled.add(new ReconciliationQueue.Entry(viewShard, null));
+        markOffer(owner, viewShard);
+      }
     }
   }
 
@@ -158,7 +162,7 @@ final class FindingPlanner {
   }
 
   void recordBatch(Batch batch) {
-    backlog.recordBatch(batch);
+    boolean wasPlanned = backlog.recordBatch(batch);
     restorer.removeRecorded(getFindings());
     Set<ViewShard> changed = new LinkedHashSet<>();
     boolean hasArchived = false;
@@ -196,7 +200,10 @@ final class FindingPlanner {
       Assignment assignment = replicated.get().getInventory().getAssignment(viewShard);
       if (assignment != null) {
         markOffer(assignment.owner(), viewShard);
-        deferViewShard(viewShard);
+        // The planned view-shards are still queued, with the groups that the batch has changed.
+        if (!wasPlanned) {
+          deferViewShard(viewShard);
+        }
       }
     }
   }
@@ -237,25 +244,25 @@ final class FindingPlanner {
     long keyCount = 0;
     int freeByteCount = Batch.MAX_BYTE_COUNT;
     backlog.beginBatch();
-    List<ViewShard> plannedViewShards = new ArrayList<>();
+    List<ReconciliationQueue.Entry> plannedEntries = new ArrayList<>();
     while (!unreconciled.isEmpty()
         && freeByteCount >= Batch.MAX_COMMAND_BYTE_COUNT
         && keyCount < MAX_BATCH_KEY_COUNT) {
-      ViewShard viewShard = unreconciled.removeNext();
+      ReconciliationQueue.Entry entry = unreconciled.removeNext();
       List<Command> planned =
           backlog.planCommands(
-              viewShard,
+              entry.viewShard(),
               freeByteCount / Batch.MAX_COMMAND_BYTE_COUNT,
-              () -> reconcileFindings(viewShard, allocator, timeMillis));
+              () -> reconcileFindings(entry, allocator, timeMillis));
       if (commands.addAll(planned)) {
-        plannedViewShards.add(viewShard);
+        plannedEntries.add(entry);
         for (Command command : planned) {
           keyCount += countKeys(command);
           freeByteCount -= Batch.estimateByteCount(command);
         }
       }
     }
-    plannedViewShards.forEach(unreconciled::add);
+    plannedEntries.forEach(unreconciled::add);
     backlog.endBatch(commands);
     plannedFindingId = Math.max(plannedFindingId, allocator.getLastId());
     return commands;
@@ -283,7 +290,8 @@ final class FindingPlanner {
   }
 
   private List<Command> reconcileFindings(
-      ViewShard viewShard, FindingAllocator allocator, long timeMillis) {
+      ReconciliationQueue.Entry entry, FindingAllocator allocator, long timeMillis) {
+    ViewShard viewShard = entry.viewShard();
     Evidence evidence = findOwnerEvidence(viewShard);
     FindingTable.Change change = getFindings().getLastChange(viewShard);
     // An agent that has not heard of a pause reads a copy that may be in the middle of a rebuild.
@@ -307,9 +315,8 @@ final class FindingPlanner {
     }
     int refusalCount = allocator.getRefusalCount();
     List<Command> commands =
-        new FindingReconciler(viewShard, result, getFindings(), allocator, timeMillis)
-            .planCommands();
-    if (canFinishRebuild(viewShard, evidence)) {
+        new FindingReconciler(entry, result, getFindings(), allocator, timeMillis).planCommands();
+    if (entry.groupIds() == null && canFinishRebuild(viewShard, evidence)) {
       commands.add(new Command.FinishRebuild(viewShard));
     } else if (allocator.getRefusalCount() > refusalCount
         || replicated.get().getRebuilds().isPending(viewShard)) {
@@ -345,11 +352,6 @@ final class FindingPlanner {
           .computeIfAbsent(assignment.owner(), _ -> new LinkedHashSet<>())
           .add(viewShard);
     }
-  }
-
-  private void resumeViewShard(String owner, ViewShard viewShard) {
-    unreconciled.add(viewShard);
-    markOffer(owner, viewShard);
   }
 
   private void markOffer(String owner, ViewShard viewShard) {

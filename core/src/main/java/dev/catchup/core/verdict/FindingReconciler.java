@@ -32,6 +32,11 @@ import org.jspecify.annotations.Nullable;
 final class FindingReconciler {
   private final ViewShard viewShard;
   private final AuditResult result;
+
+  /** Those to compare. The others are known to be equal. */
+  private final List<GapGroup> groups;
+
+  private final List<Finding> findings;
   private final FindingTable table;
   private final FindingAllocator allocator;
   private final long timeMillis;
@@ -45,12 +50,16 @@ final class FindingReconciler {
   private final List<Command> commands = new ArrayList<>();
 
   FindingReconciler(
-      ViewShard viewShard,
+      ReconciliationQueue.Entry entry,
       AuditResult result,
       FindingTable table,
       FindingAllocator allocator,
       long timeMillis) {
-    this.viewShard = viewShard;
+    viewShard = entry.viewShard();
+    groups = new ArrayList<>(result.gaps().groups());
+    groups.removeIf(group -> !entry.includesGroup(group.id()));
+    findings = new ArrayList<>(table.getOpenFindings(viewShard));
+    findings.removeIf(finding -> !entry.includesGroup(finding.group().id()));
     this.result = result;
     this.table = table;
     this.allocator = allocator;
@@ -60,24 +69,22 @@ final class FindingReconciler {
   /** Returns new findings first and closures last, so that any prefix may be applied alone. */
   List<Command> planCommands() {
     Map<Long, Finding> findingsByGroupId = new HashMap<>();
-    table
-        .getOpenFindings(viewShard)
-        .forEach(finding -> findingsByGroupId.putIfAbsent(finding.group().id(), finding));
+    findings.forEach(finding -> findingsByGroupId.putIfAbsent(finding.group().id(), finding));
     collectInheritedTimes();
-    for (GapGroup group : result.gaps().groups()) {
+    for (GapGroup group : groups) {
       if (!findingsByGroupId.containsKey(group.id())
           && (group.isConfirmed() || findLostMetadata(group) != null)) {
         openFinding(group);
       }
     }
-    for (GapGroup group : result.gaps().groups()) {
+    for (GapGroup group : groups) {
       Finding finding = group.id() == GapGroup.NO_ID ? null : findingsByGroupId.get(group.id());
       if (finding != null) {
         findingIdsByGroupId.put(group.id(), finding.id());
         updateFinding(finding, group);
       }
     }
-    for (Finding finding : table.getOpenFindings(viewShard)) {
+    for (Finding finding : findings) {
       if (!Long.valueOf(finding.id()).equals(findingIdsByGroupId.get(finding.group().id()))) {
         closeFinding(finding);
       }
@@ -89,9 +96,8 @@ final class FindingReconciler {
     if (result.gaps().successorIds().isEmpty()) {
       return;
     }
-    Set<Long> listedIds =
-        result.gaps().groups().stream().map(GapGroup::id).collect(Collectors.toSet());
-    for (Finding finding : table.getOpenFindings(viewShard)) {
+    Set<Long> listedIds = groups.stream().map(GapGroup::id).collect(Collectors.toSet());
+    for (Finding finding : findings) {
       if (!listedIds.contains(finding.group().id())) {
         for (long id : result.gaps().successorIds().getOrDefault(finding.group().id(), List.of())) {
           inheritedMillisByGroupId.merge(id, finding.firstSeenMillis(), Math::min);

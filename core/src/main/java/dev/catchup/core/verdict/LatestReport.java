@@ -13,6 +13,7 @@ import dev.catchup.core.report.TransientGaps;
 import dev.catchup.core.report.ViewShardReport;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -123,9 +124,9 @@ final class LatestReport {
     resultFailure = Failure.extendFailure(resultFailure, target.findProblem(), requestNanos);
   }
 
-  /** Returns whether {@code later} matters to the findings as little as an update would. */
-  boolean hasFindingsOf(AuditResult later, Call call) {
-    return result != null && acceptsCall(call) && result.hasFindingsOf(later);
+  /** Returns the groups in which {@code later} differs, or null if no update could precede it. */
+  @Nullable Set<Long> findChangedGroups(AuditResult later, Call call) {
+    return result != null && acceptsCall(call) ? result.findChangedGroups(later) : null;
   }
 
   private boolean acceptsCall(Call call) {

@@ -72,8 +72,8 @@ final class OfferPlanner {
     }
   }
 
-  /** Stands for {@link #recordResult} if the result has the same findings as the last. */
-  void recordRound(String owner, ViewShard viewShard) {
+  /** Stands for {@link #recordResult} if only the figures of the result are new. */
+  void recordUpdate(String owner, ViewShard viewShard) {
     Offers own = getOffers(owner);
     if (!own.sent.isEmpty() && own.sent.containsKey(viewShard)) {
       own.due.add(viewShard);

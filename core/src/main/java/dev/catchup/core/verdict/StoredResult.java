@@ -12,6 +12,7 @@ import dev.catchup.core.report.Round;
 import dev.catchup.core.report.TransientGaps;
 import dev.catchup.spi.Positions;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,11 +69,11 @@ final class StoredResult {
     return tableId == round.tableId() && roundNumber <= round.number();
   }
 
-  /** See {@link GapSummary#hasFindingsOf}. */
-  boolean hasFindingsOf(AuditResult later) {
-    return precedesRound(later.round())
-        && historyId.equals(later.progress().historyId())
-        && later.gaps().hasFindingsOf(gaps);
+  /** See {@link GapSummary#findChangedGroups}. */
+  @Nullable Set<Long> findChangedGroups(AuditResult later) {
+    return precedesRound(later.round()) && historyId.equals(later.progress().historyId())
+        ? later.gaps().findChangedGroups(gaps)
+        : null;
   }
 
   void applyUpdate(ProgressUpdate update) {

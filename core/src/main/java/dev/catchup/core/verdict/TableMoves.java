@@ -102,6 +102,9 @@ final class TableMoves {
 
   /** Archives the findings of a table that no shard has now. A renamed table keeps its history. */
   static List<Command> planArchiving(Collection<Finding> findings, AuditResult result) {
+    if (result.gaps().tableName().isEmpty()) {
+      return List.of();
+    }
     return findings.stream()
         .filter(
             finding ->

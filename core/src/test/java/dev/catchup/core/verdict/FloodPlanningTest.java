@@ -7,16 +7,25 @@ import static dev.catchup.core.verdict.MonitorFixture.createGroup;
 import static dev.catchup.core.verdict.MonitorFixture.createReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.command.Batch;
 import dev.catchup.core.command.Command;
+import dev.catchup.core.finding.Finding;
 import dev.catchup.core.finding.FindingOffer;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Adoption;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapSummary;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader's work in a flood follows what changes, and delays no other view (scale-r7-3). */
 class FloodPlanningTest {
@@ -68,6 +77,56 @@ class FloodPlanningTest {
     assertThat(monitor.getVerdict().unconfirmedGaps())
         .extracting(GapGroup::ageMillis)
         .containsExactly(4_000L);
+  }
+
+  @Test
+  void comparesOnlyTheGroupsThatHaveChanged() {
+    GapSummary earlier =
+        buildResult(1, 1, createGap(1, 10), createGap(2, 20), createGap(3, 30)).build().gaps();
+
+    assertThat(
+            buildResult(1, 2, createGap(1, 10), createGap(4, 25), createGap(3, 30))
+                .build()
+                .gaps()
+                .findChangedGroups(earlier))
+        .containsOnly(2L, 4L);
+    assertThat(
+            buildResult(1, 2, createGap(3, 30))
+                .withSuccessorIds(Map.of(1L, List.of(3L)))
+                .build()
+                .gaps()
+                .findChangedGroups(earlier))
+        .isNull();
+  }
+
+  /** Results overtake the batches, of which some are lost. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void reachesTheLastResultWhateverItHasSkipped(int seed) {
+    Random random = new Random(seed);
+    MonitorFixture monitor = new MonitorFixture();
+    SortedMap<Long, GapGroup> groups = new TreeMap<>();
+    for (int round = 1; round <= 500; round++) {
+      long position = 10L * random.nextInt(90);
+      GapGroup present = groups.remove(position);
+      if (present == null || random.nextBoolean()) {
+        long id = present == null ? round : present.id();
+        groups.put(position, createGroup(id, position, position + random.nextInt(9), true, 0));
+      }
+      Optional<Batch> batch = monitor.planBatch();
+      monitor.recordResult(buildResult(1, round, groups.values().toArray(GapGroup[]::new)));
+      endResponse(monitor, 50);
+      batch
+          .filter(_ -> random.nextInt(4) > 0)
+          .ifPresent(planned -> monitor.state.applyBatch(planned, monitor.nowNanos));
+
+      if (random.nextInt(10) == 0) {
+        monitor.commitBatches();
+        assertThat(monitor.state.listOpenFindings())
+            .extracting(Finding::group)
+            .containsExactlyInAnyOrderElementsOf(groups.values());
+      }
+    }
   }
 
   @Test

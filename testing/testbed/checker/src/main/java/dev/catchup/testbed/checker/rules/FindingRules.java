@@ -75,7 +75,9 @@ final class FindingRules {
           findings.forEach(
               finding ->
                   lifetimes.merge(
-                      finding, new Lifetime(first, findings, exchanges.getLast()), Lifetime::merge));
+                      finding,
+                      new Lifetime(first, findings, exchanges.getLast()),
+                      Lifetime::merge));
         });
   }
 

@@ -33,7 +33,8 @@ final class UncountedGaps {
 
   /**
    * Returns the young gaps inside {@code range} that a later reply omits, provided that enough of
-   * the {@code candidates} remain for its count. Otherwise a counted key is lost, and it returns none.
+   * the {@code candidates} remain for its count. Otherwise a counted key is lost, and it returns
+   * none.
    *
    * @param candidates the gaps that {@code range} may have counted at {@code readTime}
    * @param listing the findings of that reply
@@ -46,7 +47,8 @@ final class UncountedGaps {
     long[] times = getOmissionTimes();
     BitSet omitted = new BitSet();
     candidates.stream()
-        .filter(index -> times[index] > readTime && mayBeUncounted(gaps.get(index), range, readTime))
+        .filter(
+            index -> times[index] > readTime && mayBeUncounted(gaps.get(index), range, readTime))
         .forEach(omitted::set);
     remaining.andNot(omitted);
     long keyCount = remaining.stream().mapToObj(index -> gaps.get(index).key()).distinct().count();
