@@ -106,9 +106,13 @@ final class RecordingClientsTest {
         exchange -> {
           arrivals.countDown();
           try (exchange) {
-            await().until(() -> arrivals.getCount() == 0);
+            arrivals.await();
+            // The server would otherwise close some of so many idle connections without notice.
+            exchange.getResponseHeaders().set("Connection", "close");
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(VERDICT.getBytes(UTF_8));
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
           }
         });
     monitor.start();
