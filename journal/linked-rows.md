@@ -41,7 +41,35 @@ so the cursor now follows such a row to the head.
 - `verify` audits a whole table against the log if a differing row has vanished before the copy showed it, or if the number of equal rows was changing.
   That needs the privileges of its third step.
 - A deferrable key has no links, because its changes are reduced per transaction. Nor has a Kafka topic.
-- Fewer equal rows are correct while the source has had as few from the watermark on, as under deletes; so are more, under inserts.
-  `verify` reads the watermark before its scan,
-  so it passes a copy that lacks fewer equal rows than are inserted during the scan. The continuous audit finds them.
 - Checkpoints are version 9. Evaluations and the standby's feed have one more field each.
+
+## Equal rows need an exact position
+
+The rules above left a count correct if the source had it anywhere between the watermark and the head ([verdicts-r8-3](bugs/verdicts-r8-3.md)).
+Under inserts, "one row too many at 100" and "correct at 101" are the same rows, so no rule over rows and a lower bound can tell them apart.
+
+- A reader states `ExactPosition` for a table without a key. A subscriber's feed names each transaction's position in the source, and a standby's is the source's.
+  A transaction that the feed streams has no such position, so the statement is withdrawn until the next one.
+- A key that differs there is incorrect, whatever later version it equals. Nothing is in flight, so the second read confirms it.
+- Its `validUntil` never rises while some gap continues it. The source's count passes the copy's all the time, and that is no progress.
+- `GapSuccession` pairs the gaps that end with those that begin, for a surplus as for a deficit. It pairs them by content, since the source has no name for an extra row.
+- `verify` has no feed. It takes its snapshot while the apply worker has no transaction ID, and keeps it if `received_lsn` has not moved. Both are public.
+- Its first step compares two snapshots of different ages, which can be equal by chance. `EqualRowCheck` therefore reads the repeated rows again, before and after the copy has passed the head.
+
+| Option | Why not |
+|---|---|
+| The watermark, read again after the snapshot, as an upper bound | A busy worker reports late, and a slot later, so it is no upper bound. An interval also hides a difference that is smaller than the writes in it |
+| Use any subscription's positions, and check them against the history | Those of a cascade are another server's, and can hit an entry by chance. The declared watermark or slot says whose they are |
+| One record for each value, with the count in its fingerprint | It changes every stored key, and a rising count would still look like progress |
+| Apply the exact position to tables with a key | A repair or a preload may rightly write a row ahead of the applier |
+| In `verify`, lock the copy's table for an instant | It needs a write privilege, and stalls the applier |
+| In `verify`, audit every table with equal rows against the log | A table at rest would need a slot and a publication |
+
+**Wrong guesses.** Pairing only new gaps lost a finding when a restarted copy agent had an older backup, whose key had become incorrect again; the property test found it.
+The simulation found a copy behind the source's snapshot that was verified through it by later versions.
+
+**Cost.** A table with a key pays one test of a flag for each deviation. While the source is written, `verify` reads a table with equal rows three more times, and needs its third step if those rows change.
+`TableRequestProto` has one more field.
+
+**Limits.** A subscriber's position is known from its first transaction after the agent's start. `RepeatedRows` may miss a row that occurs twice, millions of rows apart.
+If both source agents lose the updates of a lost row, its finding can close, and another one opens.

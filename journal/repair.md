@@ -96,11 +96,10 @@ A table without a key is no longer scanned under row locks. The last check reads
   trigger recorded each write of the subscriber: among 2,077 and 2,439 of the repair, and 139,000 of the applier, no key's version fell or repeated.
 - **A case that I changed after it failed.** It first demanded exit code 0 within four runs under load, for the table without a key too. One variant went from
   about 1,750 keys to 42, 5 and 2, and failed. It now demands that only of the keyed table. Of the other it demands that no repair adds damage, and a
-  complete repair once the load has stopped. [L15](bugs/L15.md) has restored the first demand.
+  complete repair once the load has stopped. [L15](bugs/verdicts-r8-3.md) has restored the first demand.
 
 ## What stands in the way
 
-- Without a key, the audit can miss a surplus among equal rows that are inserted and deleted often. A repair acts only on findings, so it leaves that row ([L15](bugs/L15.md)).
 - An applier that the damage itself has stopped passes no head, so nothing is repaired until the operator skips that transaction. Proving that
   *other* keys have no pending write needs the keys of the log from the watermark on. The source agents have them, but no API states them.
 - A key needs one quiet interval of about ten round trips. Writing ahead of pending *updates* would converge, but takes the row back in time.

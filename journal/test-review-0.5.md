@@ -43,7 +43,7 @@ The restart's only limit is now the testbed's start timeout of 5 minutes, and th
 | `UnresponsiveBrokerTest` | Restored by `keepsHistoryWhenUnavailableShardFailsOver` |
 | Leak checks of 45 s; `MysqlVerifyTest` | 45 s is sound for the same reason, but misses a slow release. The earlier edit of `MysqlVerifyTest` was not reached |
 | Bodies of new tests, older fixtures, deleted loop tests | Still not reviewed |
-| `repair-subscriber-under-writes` | Restored, and stricter. It is an expected failure outside CI, since [L15](bugs/L15.md) is open |
+| `repair-subscriber-under-writes` | Restored, and stricter. It is an expected failure outside CI, since [L15](bugs/verdicts-r8-3.md) is open |
 | `alternating-backups` | Still loose. [L9](bugs/L9.md) is now "not a bug", and no case shows its claim that an upgraded winner loses nothing |
 | `findsLostFirstSegmentUnlessUnseenPolicyExplainsIt` | Still accepts `UNKNOWN`. The strict assertion is back as an expected failure of [L33](bugs/L33.md) |
 | `testbed latency` | Still loose: only source agents run |

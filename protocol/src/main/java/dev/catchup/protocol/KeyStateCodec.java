@@ -37,7 +37,8 @@ final class KeyStateCodec {
             .addAllUnnamedKeys(DigestCodec.encodeKeys(request.unnamedKeys()))
             .setVerifiedPosition(request.verifiedPosition())
             .setKeyLimit(request.keyLimit())
-            .setPassedPosition(request.passedPosition());
+            .setPassedPosition(request.passedPosition())
+            .setIsWatermarkExact(request.isWatermarkExact());
     if (request.maxVerifiedPosition() != Positions.MAX) {
       proto.setMaxVerifiedPosition(request.maxVerifiedPosition());
     }
@@ -65,7 +66,8 @@ final class KeyStateCodec {
             ? Math.max(Positions.BEFORE_FIRST, proto.getMaxVerifiedPosition())
             : Positions.MAX,
         proto.hasListedPosition() ? proto.getListedPosition() : Positions.MAX,
-        proto.getPassedPosition());
+        proto.getPassedPosition(),
+        proto.getIsWatermarkExact());
   }
 
   static KeyReportProto encodeReport(KeyReport report) {

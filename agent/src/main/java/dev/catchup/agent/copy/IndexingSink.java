@@ -152,6 +152,14 @@ sealed class IndexingSink
         target.watermark = watermark.position();
         loop.runEvent(() -> target.shard.setWatermark(watermark));
       }
+      case CopyEvent.ExactPosition(long position) ->
+          loop.runEvent(
+              () -> {
+                if (target.shard.getSession().setExactPosition(position)) {
+                  target.shard.markChanged();
+                }
+              });
+      case CopyEvent.TentativeWatermark(long position) -> setTentativeWatermark(shard, position);
       case CopyEvent.RowsUnreadable _ ->
           loop.runEvent(
               () -> {

@@ -44,7 +44,7 @@ record RowChange(Kind kind, ShardId shard, KeyId rowId, KeyId key, long position
         rows.getRowHash(index));
   }
 
-  /** The other events need no record: the scrub finds damage again after a restart. */
+  /** The other events need no record: the next poll or scrub states them again. */
   static Optional<RowChange> fromEvent(ShardId shard, CopyEvent event) {
     return switch (event) {
       case CopyEvent.Reset _ ->
@@ -52,7 +52,11 @@ record RowChange(Kind kind, ShardId shard, KeyId rowId, KeyId key, long position
       case Watermark watermark ->
           Optional.of(
               new RowChange(Kind.SET_WATERMARK, shard, NO_ID, NO_ID, watermark.position(), 0));
-      case CopyEvent.RowsUnreadable _, CopyEvent.HashForms _ -> Optional.empty();
+      case CopyEvent.ExactPosition _,
+          CopyEvent.TentativeWatermark _,
+          CopyEvent.RowsUnreadable _,
+          CopyEvent.HashForms _ ->
+          Optional.empty();
     };
   }
 

@@ -84,7 +84,10 @@ final class SharedRecords {
       case CopyEvent.Reset _ -> resetShard(shard);
       case CopyEvent.HashForms hashForms ->
           setShardForms(ShardId.indexByNumber(hashForms.formsByShard()));
-      case Watermark _, CopyEvent.RowsUnreadable _ -> {}
+      case Watermark _,
+          CopyEvent.ExactPosition _,
+          CopyEvent.TentativeWatermark _,
+          CopyEvent.RowsUnreadable _ -> {}
     }
   }
 

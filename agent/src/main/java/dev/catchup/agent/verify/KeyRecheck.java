@@ -122,7 +122,7 @@ final class KeyRecheck {
     if (keysByHash.isEmpty()) {
       return Optional.of(Outcome.MATCHED);
     }
-    OptionalLong watermark = copy.runRead(reader -> reader.readPosition(tableRequest.shard()));
+    OptionalLong watermark = copy.readPosition(tableRequest.shard());
     long nowNanos = System.nanoTime();
     boolean hasPassed = watermark.isPresent() && watermark.getAsLong() >= head;
     boolean isLate = nowNanos - startNanos > timeout.toNanos();
@@ -156,7 +156,7 @@ final class KeyRecheck {
   }
 
   private long readHead() throws SideException {
-    return source.runRead(reader -> reader.readPosition(tableRequest.shard())).orElseThrow();
+    return source.readPosition(tableRequest.shard()).orElseThrow();
   }
 
   private boolean isCheap() {

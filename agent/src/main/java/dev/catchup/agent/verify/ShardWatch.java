@@ -109,13 +109,7 @@ final class ShardWatch {
     } else if (!isLate) {
       return Optional.empty();
     } else if (problem == null && groups.isEmpty()) {
-      return Optional.of(
-          new Verdict(
-              Status.LAGGING,
-              new Problem(
-                  Reason.UNVERIFIED,
-                  "the copy has not reached the source's position within the timeout"),
-              false));
+      return Optional.of(new Verdict(Status.LAGGING, TableComparison.BEHIND, false));
     }
     return Optional.of(
         new Verdict(

@@ -4,10 +4,12 @@ import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.ShardId;
 import dev.catchup.spi.verify.RowHashReader;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -60,12 +62,22 @@ record Side(boolean isSource, RowHashReader reader, @Nullable RateLimiter byteLi
                 keyHash, markPresent(rowHash) + (addsRows ? hashesByKey.get(keyHash) : 0));
           }
         };
+    readRows(scan, consumer);
+    return hashesByKey;
+  }
+
+  /** Runs {@code scan} to its end, and closes it. */
+  void readRows(RowHashReader.Scan scan, RowHashReader.RowConsumer consumer) throws IOException {
     try (scan) {
       for (boolean hasSteps = true; hasSteps; ) {
         hasSteps = runStep(scan, consumer) >= 0;
       }
     }
-    return hashesByKey;
+  }
+
+  /** See {@link RowHashReader#readPosition}. */
+  OptionalLong readPosition(ShardId shard) throws SideException {
+    return runRead(_ -> reader.readPosition(shard));
   }
 
   /** One use of the reader. */

@@ -34,6 +34,10 @@ final class TableComparison {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TableComparison.class);
 
+  static final Problem BEHIND =
+      new Problem(
+          Reason.UNVERIFIED, "the copy has not reached the source's position within the timeout");
+
   /** What is known of the table. */
   private sealed interface State {}
 
@@ -58,6 +62,7 @@ final class TableComparison {
   private final VerifyProgress progress;
   private State state = new Incomparable();
   private @Nullable KeyRecheck recheck;
+  private @Nullable EqualRowCheck equalRowCheck;
   private @Nullable TableResult result;
   private boolean needsEveryKey;
 
@@ -122,7 +127,7 @@ final class TableComparison {
   }
 
   boolean isRechecking() {
-    return recheck != null;
+    return recheck != null || equalRowCheck != null;
   }
 
   int countRecheckedKeys() {
@@ -131,6 +136,10 @@ final class TableComparison {
 
   void runRecheckStep() {
     Scanned table = (Scanned) state;
+    if (equalRowCheck != null) {
+      checkEqualRows(table, equalRowCheck);
+      return;
+    }
     KeyRecheck current = requireNonNull(recheck);
     Optional<KeyRecheck.Outcome> outcome;
     try {
@@ -147,13 +156,7 @@ final class TableComparison {
     needsEveryKey |= current.needsFullAudit();
     switch (outcome.get()) {
       case MATCHED, CLAIMED -> continueRecheck(table);
-      case BEHIND ->
-          finish(
-              table,
-              Status.LAGGING,
-              new Problem(
-                  Reason.UNVERIFIED,
-                  "the copy has not reached the source's position within the timeout"));
+      case BEHIND -> finish(table, Status.LAGGING, BEHIND);
       case UNCLAIMED ->
           finish(
               table,
@@ -299,10 +302,32 @@ final class TableComparison {
               settings.timeout(),
               view.maxLag());
     } else if (table.differingKeys().isEmpty() && !needsEveryKey) {
-      result =
-          isComplete(table)
-              ? createResult(table, Status.CAUGHT_UP, null)
-              : createIncompleteResult(table);
+      Optional<RepeatedRows> equalRows = table.scan().equalRows();
+      if (!isComplete(table)) {
+        result = createIncompleteResult(table);
+      } else if (equalRows.isPresent()) {
+        equalRowCheck =
+            new EqualRowCheck(source, copy, table.request(), equalRows.get(), settings.timeout());
+      } else {
+        result = createResult(table, Status.CAUGHT_UP, null);
+      }
+    }
+  }
+
+  private void checkEqualRows(Scanned table, EqualRowCheck check) {
+    try {
+      check
+          .runStep()
+          .ifPresent(
+              outcome -> {
+                switch (outcome) {
+                  case AT_REST -> finish(table, Status.CAUGHT_UP, null);
+                  case BEHIND -> finish(table, Status.LAGGING, BEHIND);
+                  case WRITTEN -> equalRowCheck = null; // Without a result, the audit follows.
+                }
+              });
+    } catch (SideException e) {
+      finish(table, Status.UNKNOWN, e.getProblem());
     }
   }
 
@@ -310,8 +335,9 @@ final class TableComparison {
     result = TableResult.createUnknown(view.name(), shard, problem);
   }
 
-  private void finish(Scanned table, Status status, Problem problem) {
+  private void finish(Scanned table, Status status, @Nullable Problem problem) {
     recheck = null;
+    equalRowCheck = null;
     result = createResult(table, status, problem);
   }
 

@@ -38,13 +38,16 @@ final class TableScan {
    * @param differingKeys for each key the copy's row, if it has one
    * @param matchedHandles a few of the keys that have matched
    * @param unindexedKey a key whose rows in one store are not those that its index finds
+   * @param equalRows empty unless the table has no key, and a write of its equal rows may lie
+   *     between the states that the two scans have read
    */
   record Result(
       OptionalLong rowCount,
       boolean isComplete,
       List<RowMatcher.UnmatchedRow> differingKeys,
       List<byte[]> matchedHandles,
-      Optional<UnindexedKey> unindexedKey) {}
+      Optional<UnindexedKey> unindexedKey,
+      Optional<RepeatedRows> equalRows) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record UnindexedKey(boolean isInSource, byte[] keyHandle) {}
@@ -70,6 +73,9 @@ final class TableScan {
   private final AtomicReference<@Nullable SideException> failure = new AtomicReference<>();
   private volatile boolean isTruncated;
 
+  /** Of the source; null unless the table has no key, and the copy has a watermark. */
+  private @Nullable RepeatedRows repeatedRows;
+
   /** {@code byteListener} gets the size of each step on the source. */
   TableScan(
       Side sourceSide,
@@ -92,7 +98,10 @@ final class TableScan {
 
   Result compareRows() throws SideException, InterruptedException {
     try {
+      OptionalLong watermark = OptionalLong.empty();
       if (request.layout().keyNames().isEmpty()) {
+        watermark = copy.side.readPosition(request.shard());
+        repeatedRows = watermark.isEmpty() ? null : new RepeatedRows(request.layout().rowCount());
         // In a later state of the copy, new equal rows could take the place of lost ones.
         var _ = beginScan(copy);
       }
@@ -119,10 +128,19 @@ final class TableScan {
           matcher.listMatchedHandles(),
           hasAllKeys && !isTruncated && !request.layout().keyNames().isEmpty()
               ? findUnindexedKey(rowsByKey)
-              : Optional.empty());
+              : Optional.empty(),
+          findEqualRows(watermark));
     } finally {
       Stream.of(source.scan, copy.scan).filter(Objects::nonNull).forEach(RowHashReader.Scan::close);
     }
+  }
+
+  private Optional<RepeatedRows> findEqualRows(OptionalLong watermark) throws SideException {
+    return repeatedRows == null
+            || repeatedRows.isEmpty()
+            || watermark.orElseThrow() >= source.side.readPosition(request.shard()).orElseThrow()
+        ? Optional.empty()
+        : Optional.of(repeatedRows);
   }
 
   private RowHashReader.Scan beginScan(Lane lane) throws SideException {
@@ -144,6 +162,14 @@ final class TableScan {
   private void runSteps(Lane lane, RowHashReader.Scan scan) throws InterruptedException {
     Lane other = lane.side.isSource() ? copy : source;
     RowMatcher.Input input = matcher.new Input(lane.side.isSource());
+    RepeatedRows repeated = lane.side.isSource() ? repeatedRows : null;
+    RowHashReader.RowConsumer consumer =
+        repeated == null
+            ? input
+            : (row, handleLength, keyHash, rowHash) -> {
+              repeated.acceptRow(row, handleLength, keyHash, rowHash);
+              input.acceptRow(row, handleLength, keyHash, rowHash);
+            };
     try {
       while (failure.get() == null && !isTruncated) {
         if (lane.rowCount.get() - other.rowCount.get() > maxLeadRowCount
@@ -151,7 +177,7 @@ final class TableScan {
           Thread.sleep(1);
           continue;
         }
-        long byteCount = lane.side.runRead(_ -> lane.side.runStep(scan, input));
+        long byteCount = lane.side.runRead(_ -> lane.side.runStep(scan, consumer));
         if (byteCount < 0) {
           return;
         }

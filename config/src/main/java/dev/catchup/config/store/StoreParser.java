@@ -27,6 +27,7 @@ import dev.catchup.spi.copy.ShardRuleProvider;
 import dev.catchup.spi.copy.ValueModel;
 import dev.catchup.spi.copy.WatermarkConnector;
 import dev.catchup.spi.copy.WatermarkSource;
+import dev.catchup.spi.copy.WatermarkSourceAware;
 import dev.catchup.spi.source.MultiServerConnector;
 import dev.catchup.spi.source.NamedTables;
 import dev.catchup.spi.source.Source;
@@ -340,7 +341,9 @@ public final class StoreParser {
     return new ConfiguredCopy(
         new ConfiguredStore<>(
             copy.connector(),
-            copy.store(),
+            copy.store() instanceof WatermarkSourceAware aware
+                ? aware.withWatermarkSource(watermarks.store())
+                : copy.store(),
             copy.signature() + "+" + watermarks.signature(),
             copy.contentSignature() + "+" + watermarks.contentSignature()),
         watermarks.store());

@@ -64,7 +64,10 @@ final class Deviation {
   /** An update above the cursor gives the absent row another key. */
   boolean hasLaterKey;
 
-  /** The {@code validUntil} of an equal row whose absence this one continues, or MAX. */
+  /** Whether the held record is not the version at an exact watermark, whatever else it equals. */
+  boolean isRefuted;
+
+  /** The {@code validUntil} of an equal row whose gap this one continues, or MAX. */
   long inheritedValidUntil = Positions.MAX;
 
   /** The links of {@link PendingKeys}. */
@@ -119,6 +122,11 @@ final class Deviation {
 
   boolean holdsCursorVersion() {
     return holdsVersion(cursorVersion.position(), cursorVersion.fingerprint());
+  }
+
+  /** Returns the content that the copy holds, or else the content that it lacks. */
+  long getRowFingerprint() {
+    return heldFingerprint == Fingerprints.ABSENT ? cursorVersion.fingerprint() : heldFingerprint;
   }
 
   StoredRecord getHeldRecord() {
@@ -219,11 +227,22 @@ final class Deviation {
   void updateValidUntil(SourceShard source, int projection, long cursor, boolean isExhaustive) {
     searchVersions(source, projection, cursor, isExhaustive);
     validUntil = Math.max(validUntil, cellsValidUntil);
-    limitAbsence(inheritedValidUntil);
+    limitValidUntil(inheritedValidUntil);
+    isRefuted = false;
   }
 
-  /** States that other keys refute the absence above {@code position}, until the next search. */
-  void limitAbsence(long position) {
+  /** Follows a search, if the copy has applied no entry above {@code position}. */
+  void compareAtExactPosition(SourceShard source, int projection, long position) {
+    SourceVersion version = source.findVersionAsOf(cursorVersion, projection, position);
+    isRefuted = !matchesContent(version);
+    if (isRefuted) {
+      isWrittenVersion = false; // Such an applier replays nothing.
+      limitValidUntil(version.isWritten() ? version.position() - 1 : Positions.NONE);
+    }
+  }
+
+  /** States that other facts refute a match above {@code position}, until the next search. */
+  void limitValidUntil(long position) {
     if (position < validUntil) {
       validUntil = position;
       isWrittenVersion = false;

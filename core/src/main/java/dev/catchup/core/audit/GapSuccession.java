@@ -1,8 +1,13 @@
 package dev.catchup.core.audit;
 
+import static dev.catchup.core.digest.Fingerprints.ABSENT;
+
+import dev.catchup.core.audit.KeyReporter.SentState;
+import dev.catchup.core.report.GapKind;
 import dev.catchup.core.round.KeyReport.GapMove;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.core.source.SourceShard;
+import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHashKey;
@@ -10,100 +15,207 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the absences that have only changed their key since the last round: that of a row whose key
- * was updated, and that of one among equal rows, which have no identity.
+ * Finds the gaps that have only changed their key since the last round: that of a row whose key was
+ * updated, and a deficit or surplus of equal rows, which have no identity. See
+ * journal/linked-rows.md.
  */
 final class GapSuccession {
-  /** A reported key that the copy no longer lacks, and its last {@code validUntil}. */
-  private record Predecessor(KeyId key, long validUntil) {}
+  /** The keys of equal rows whose gaps have ended in this round, and those whose gaps begin. */
+  private static final class EqualRows {
+    final Deque<KeyId> predecessors = new ArrayDeque<>();
+    final List<Deviation> successors = new ArrayList<>();
 
-  /** The equal rows with one hash that the copy lacked, and those that it lacks instead. */
-  private record Deficit(Deque<Predecessor> predecessors, Map<Deviation, KeyId> successors) {}
+    /** The predecessors that the copy agent has asked for, as it does after a restart. */
+    final List<KeyId> requestedKeys = new ArrayList<>();
+
+    long validUntil = Positions.MAX;
+
+    /** Of the predecessors; null if an earlier session reported them. */
+    @Nullable GapKind kind;
+  }
+
+  /** Bounds the keys on either side of {@link #offerReportedKeys}, for each row. */
+  private static final int MAX_OFFER_COUNT = 32;
 
   private final SourceShard source;
+  private final int projection;
   private final CopyModel model;
+  private final boolean isExact;
   private final long lastWatermark;
   private final Map<KeyId, KeyId> earlierKeys = new HashMap<>();
-  private final Map<String, Deficit> deficitsByHash = new HashMap<>();
-  private final List<GapMove> moves = new ArrayList<>();
+  private final Set<KeyId> linkedSuccessors = new HashSet<>();
+  private final Map<Long, EqualRows> rowsById = new HashMap<>();
 
-  GapSuccession(SourceShard source, CopyModel model) {
-    this.source = source;
+  /** Requested keys that neither side has now, so that any gap may continue theirs. */
+  private final List<KeyId> unknownKeys = new ArrayList<>();
+
+  private final List<GapMove> moves = new ArrayList<>();
+  private final Set<KeyId> movedKeys = new HashSet<>();
+  private long lowestEndedValidUntil = Positions.MAX;
+
+  GapSuccession(KeyEvaluator evaluator, CopyModel model) {
     this.model = model;
+    source = evaluator.source();
+    projection = evaluator.policy().projection();
+    isExact = evaluator.isWatermarkExact();
     lastWatermark = model.getStableKeys().getLastWatermark();
   }
 
-  /** Takes a key that may have been reported absent, and has no deviation now. */
-  void addPredecessor(KeyId key, long validUntil) {
+  /** Returns whether a gap in {@code state} can pass to another key. */
+  static boolean canMove(KeyState state) {
+    return state.isAbsent() || state.kind() == GapKind.UNEXPECTED;
+  }
+
+  /** Takes a key that may have been reported absent or extra, and has no deviation now. */
+  void addPredecessor(KeyId key, SentState sent) {
+    lowestEndedValidUntil = Math.min(lowestEndedValidUntil, sent.gapValidUntil);
     KeyId presentKey = model.getRows().findPresentKey(key, model.getCursor());
     if (presentKey != null && !model.holdsRecord(presentKey)) {
       earlierKeys.put(presentKey, key);
-      return;
     }
-    parseKey(key)
-        .map(RowHashKey::hash)
-        .map(
-            hash ->
-                deficitsByHash.computeIfAbsent(
-                    hash, _ -> new Deficit(new ArrayDeque<>(), new HashMap<>())))
-        .ifPresent(deficit -> deficit.predecessors().add(new Predecessor(key, validUntil)));
+    EqualRows rows =
+        findRowId(key, sent.rowFingerprint == ABSENT ? findFingerprint(key) : sent.rowFingerprint)
+            .map(id -> rowsById.computeIfAbsent(id, _ -> new EqualRows()))
+            .orElse(null);
+    if (rows == null && isExact && unknownKeys.size() < MAX_OFFER_COUNT) {
+      unknownKeys.add(key);
+    } else if (rows != null) {
+      rows.predecessors.add(key);
+      rows.validUntil = Math.min(rows.validUntil, sent.gapValidUntil);
+      rows.kind = sent.state == null ? rows.kind : sent.state.kind();
+      if (sent.state == null && rows.requestedKeys.size() < MAX_OFFER_COUNT) {
+        rows.requestedKeys.add(key);
+      }
+    }
   }
 
-  /** Takes an absent key that is newly incorrect; returns whether its validity was limited. */
-  boolean addSuccessor(Deviation key) {
-    KeyId earlierKey = earlierKeys.remove(key.key);
-    if (earlierKey != null && key.isRowAbsent) {
-      moves.add(new GapMove(earlierKey, key.key, true));
+  /** Takes a key that is newly absent or extra; returns whether its validity was limited. */
+  boolean addSuccessor(Deviation key, GapKind kind) {
+    if (key.isRowAbsent && earlierKeys.containsKey(key.key)) {
+      linkedSuccessors.add(key.key);
+    }
+    Optional<Long> id = findRowId(key.key, key.getRowFingerprint());
+    if (id.isEmpty()) {
       return false;
     }
-    RowHashKey row = parseKey(key.key).orElse(null);
-    if (row == null) {
-      return false;
+    EqualRows rows = rowsById.get(id.get());
+    boolean isContinued = rows != null && (rows.kind == null || rows.kind == kind);
+    if (rows != null && isContinued) {
+      rows.successors.add(key);
     }
-    Deficit deficit = deficitsByHash.get(row.hash());
-    if (deficit == null || deficit.predecessors().isEmpty()) {
-      // The copy may lack any of the equal rows, so only the last round dates a new deficit.
-      key.inheritedValidUntil = row.ordinal() > 1 ? lastWatermark : Positions.MAX;
-      return row.ordinal() > 1;
+    if (isExact) {
+      return false; // See findExactLimit.
     }
-    Predecessor predecessor = deficit.predecessors().remove();
-    deficit.successors().put(key, predecessor.key());
-    key.inheritedValidUntil = predecessor.validUntil();
-    return true;
+    key.inheritedValidUntil = rows != null && isContinued ? rows.validUntil : findFirstLimit(key);
+    return key.inheritedValidUntil != Positions.MAX;
   }
 
   /**
-   * Ends the round. A deficit that has shrunk starts anew, since a trailing copy always has one.
+   * Returns an upper bound of the {@code validUntil} of a key that differs at an exact watermark.
+   * The copy has applied the source's later changes of that count, so they are no progress.
    */
-  List<GapMove> finishMoves(Map<KeyId, KeyReporter.SentState> sentStates) {
+  long findExactLimit(Deviation key, @Nullable SentState sent) {
+    if (sent != null && sent.roundNumber > 0) {
+      return sent.gapValidUntil;
+    }
+    return Math.min(
+        lowestEndedValidUntil, key.heldFingerprint == ABSENT ? findFirstLimit(key) : lastWatermark);
+  }
+
+  /** Ends the round. */
+  List<GapMove> finishMoves(Map<KeyId, SentState> sentStates) {
+    rowsById.values().forEach(rows -> moveEqualRows(rows, sentStates));
     // A finding may be adopted after its row's present key has been reported.
+    if (!unknownKeys.isEmpty()
+        || (isExact
+            && rowsById.values().stream().anyMatch(rows -> !rows.requestedKeys.isEmpty()))) {
+      offerReportedKeys(sentStates);
+    }
     earlierKeys.forEach(
         (presentKey, earlierKey) -> {
-          KeyReporter.SentState sent = sentStates.get(presentKey);
-          if (sent != null && sent.state != null && sent.state.type() == KeyState.Type.INCORRECT) {
-            moves.add(new GapMove(earlierKey, presentKey, false));
+          if (isIncorrect(sentStates.get(presentKey))) {
+            addMove(earlierKey, presentKey, linkedSuccessors.contains(presentKey));
           }
         });
-    for (Deficit deficit : deficitsByHash.values()) {
-      boolean hasShrunk = !deficit.predecessors().isEmpty();
-      deficit
-          .successors()
-          .forEach(
-              (key, earlierKey) -> {
-                moves.add(new GapMove(earlierKey, key.key, !hasShrunk));
-                KeyReporter.SentState sent = sentStates.get(key.key);
-                if (hasShrunk && sent != null) {
-                  key.forgetInheritance();
-                  sent.absentUntil = model.findValidUntil(key, true);
-                }
-              });
-    }
     return moves;
+  }
+
+  /** Unless the watermark is exact, a difference that shrinks starts anew: the copy may trail. */
+  private void moveEqualRows(EqualRows rows, Map<KeyId, SentState> sentStates) {
+    boolean startsAnew = !isExact && rows.predecessors.size() > rows.successors.size();
+    for (Deviation key : rows.successors) {
+      if (!rows.predecessors.isEmpty()) {
+        addMove(rows.predecessors.remove(), key.key, !startsAnew);
+      }
+      SentState sent = sentStates.get(key.key);
+      if (startsAnew && sent != null) {
+        key.forgetInheritance();
+        sent.gapValidUntil = model.findValidUntil(key, true);
+      }
+    }
+  }
+
+  /** Only the gap table knows which keys have a finding, so it gets every pair to choose from. */
+  private void offerReportedKeys(Map<KeyId, SentState> sentStates) {
+    Map<Long, Integer> countsById = new HashMap<>();
+    sentStates.forEach(
+        (key, sent) -> {
+          EqualRows rows = rowsById.get(sent.rowFingerprint);
+          if (rows != null
+              && isIncorrect(sent)
+              && countsById.merge(sent.rowFingerprint, 1, Integer::sum) <= MAX_OFFER_COUNT) {
+            rows.requestedKeys.forEach(from -> moves.add(new GapMove(from, key, false)));
+          }
+        });
+    sentStates.entrySet().stream()
+        .filter(entry -> isIncorrect(entry.getValue()))
+        .limit(MAX_OFFER_COUNT)
+        .forEach(
+            to -> unknownKeys.forEach(from -> moves.add(new GapMove(from, to.getKey(), false))));
+  }
+
+  private static boolean isIncorrect(@Nullable SentState sent) {
+    return sent != null && sent.state != null && sent.state.type() == KeyState.Type.INCORRECT;
+  }
+
+  private void addMove(KeyId from, KeyId to, boolean keepsAge) {
+    if (!movedKeys.contains(to) && movedKeys.add(from)) {
+      movedKeys.add(to);
+      moves.add(new GapMove(from, to, keepsAge));
+    }
+  }
+
+  /** Any of the equal rows may be the wrong one, so only the last round dates a new difference. */
+  private long findFirstLimit(Deviation key) {
+    return parseKey(key.key).filter(row -> row.ordinal() > 1).isPresent()
+        ? lastWatermark
+        : Positions.MAX;
+  }
+
+  /**
+   * Returns what equal rows have in common; empty if the table has a key. The source has no name
+   * for an extra row, but an exact watermark is stated only for a table without a key.
+   */
+  private Optional<Long> findRowId(KeyId key, long fingerprint) {
+    return isExact
+        ? Optional.of(fingerprint).filter(content -> content != ABSENT)
+        : parseKey(key).map(row -> Long.parseUnsignedLong(row.hash(), 0, 16, 16));
+  }
+
+  /** Returns the content that the source has, or has just deleted, under {@code key}. */
+  private long findFingerprint(KeyId key) {
+    SourceVersion version = source.getLatestVersion(key, projection);
+    return version.fingerprint() == ABSENT && source.hasPreviousVersion(version)
+        ? source.getReplacedVersion(version.entryIndex(), projection).fingerprint()
+        : version.fingerprint();
   }
 
   private Optional<RowHashKey> parseKey(KeyId key) {

@@ -28,6 +28,7 @@ import java.util.Optional;
  *     watermark, or the snapshot that begins the history if the copy was verified there under its
  *     present stored watermark
  * @param cursor of the model that the keys come from; at least {@code watermark}
+ * @param isWatermarkExact the copy has applied no later entry, so no later version explains a key
  */
 record KeyEvaluator(
     SourceShard source,
@@ -37,7 +38,8 @@ record KeyEvaluator(
     long watermark,
     long heldPosition,
     long minThreshold,
-    long cursor) {
+    long cursor,
+    boolean isWatermarkExact) {
   /** Bounds the search for the entry before a gap, over entries that cannot be gaps. */
   private static final int MAX_IRRELEVANT_ENTRY_COUNT = 1 << 16;
 
@@ -99,9 +101,12 @@ record KeyEvaluator(
         KeyState.Type.INCORRECT,
         isUnexplainedContent(key) ? findIntendedVersion(key, latest) : findRowVersion(key, due),
         traits
-            | Trait.LATER_WRITE.getMaskIf(Math.max(latest.position(), minThreshold) > watermark)
+            | Trait.LATER_WRITE.getMaskIf(
+                !key.isRefuted && Math.max(latest.position(), minThreshold) > watermark)
             | Trait.PENDING_KEY_UPDATE.getMaskIf(
-                key.isRowAbsent && (key.hasLaterKey || due.fingerprint() == ABSENT))
+                !key.isRefuted
+                    && key.isRowAbsent
+                    && (key.hasLaterKey || due.fingerprint() == ABSENT))
             | Trait.REMOVED.getMaskIf(wasRemoved)
             | Trait.UNKNOWN_VERSION.getMaskIf(mayBeUnknownVersion(key))
             | Trait.AT_REST.getMaskIf(isAtRest(latest))
@@ -261,7 +266,7 @@ record KeyEvaluator(
     SourceVersion version = findVersionAsOf(key, Math.min(position, context.head()));
     boolean mayBeDroppedVersion =
         key.heldPosition >= 0 && key.heldPosition <= source.getHistoryFloor();
-    if (version.isWritten() || mayBeDroppedVersion) {
+    if (version.isWritten() || mayBeDroppedVersion || key.isRefuted) {
       return version;
     }
     SourceVersion first = latest;

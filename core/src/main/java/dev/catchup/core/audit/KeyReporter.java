@@ -11,6 +11,7 @@ import dev.catchup.core.round.KeyReport.KeyName;
 import dev.catchup.core.round.KeyReport.Overflow;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.TableRequest;
+import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SharedKeyIndex;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -36,8 +37,11 @@ final class KeyReporter {
     boolean wasRemoved;
     long roundNumber;
 
-    /** The {@code validUntil} of the last state if that was an absence, and otherwise MAX. */
-    long absentUntil = Positions.NONE;
+    /** The {@code validUntil} of the last state if its gap can change its key; otherwise MAX. */
+    long gapValidUntil = Positions.NONE;
+
+    /** See {@link Deviation#getRowFingerprint}; ABSENT until this session has evaluated the key. */
+    long rowFingerprint = ABSENT;
 
     /** Returns whether the key was incorrect in a way that no lag explains. */
     boolean isDamaged() {
@@ -104,7 +108,7 @@ final class KeyReporter {
     this.sentStates = sentStates;
     this.request = request;
     request.sampledRecords().forEach(record -> lastSampledKeys.add(record.key()));
-    succession = new GapSuccession(evaluator.source(), model);
+    succession = new GapSuccession(evaluator, model);
     this.roundNumber = roundNumber;
     this.keyLimit = keyLimit;
     this.isProven = isProven;
@@ -192,10 +196,19 @@ final class KeyReporter {
   }
 
   long findVerifiedPosition(long head) {
-    return isModelExact()
-        ? model.findVerifiedPosition(
-            Math.min(Math.min(head, lowestValidUntil), model.getMaxVerifiedPosition()))
-        : Positions.NONE;
+    long limit = Math.min(Math.min(head, lowestValidUntil), model.getMaxVerifiedPosition());
+    if (request.isWatermarkExact()) {
+      long floor = evaluator.source().getHistoryFloor();
+      if (evaluator.watermark() < floor && model.countDeviations() > 0) {
+        return Positions.NONE; // No version above the floor explains a record of this copy.
+      }
+      ChangeHistory history = evaluator.source().getHistory();
+      long pendingEntry = history.findIndexAbove(Math.max(evaluator.watermark(), floor));
+      if (pendingEntry < history.getEndIndex()) {
+        limit = Math.min(limit, history.getPosition(pendingEntry) - 1);
+      }
+    }
+    return isModelExact() ? model.findVerifiedPosition(limit) : Positions.NONE;
   }
 
   /** Adds the state of a key that is only late, and ends the verified prefix. */
@@ -251,10 +264,10 @@ final class KeyReporter {
   private void addPredecessor(KeyId key, Set<KeyId> addedKeys) {
     SentState sent = sentStates.get(key);
     if (sent != null
-        && sent.absentUntil != Positions.MAX
+        && sent.gapValidUntil != Positions.MAX
         && !model.getDeviations().containsKey(key)
         && addedKeys.add(key)) {
-      succession.addPredecessor(key, sent.absentUntil);
+      succession.addPredecessor(key, sent);
     }
   }
 
@@ -270,6 +283,11 @@ final class KeyReporter {
     // The quick search can only understate validUntil, and a key's first round decides nothing.
     boolean isKnown = sent != null || lastSampledKeys.contains(key.key);
     model.findValidUntil(key, isKnown);
+    if (evaluator.isWatermarkExact()) {
+      key.compareAtExactPosition(
+          evaluator.source(), evaluator.policy().projection(), evaluator.watermark());
+      key.limitValidUntil(key.isRefuted ? succession.findExactLimit(key, sent) : Positions.MAX);
+    }
     KeyState state = evaluateKey(key, sent != null && sent.wasRemoved, isKnown);
     if (state.type() == KeyState.Type.UNDECIDABLE && undecidableState == null) {
       undecidableState = state;
@@ -298,7 +316,7 @@ final class KeyReporter {
         }
         return state.type();
       }
-      if (state.isAbsent() && succession.addSuccessor(key)) {
+      if (GapSuccession.canMove(state) && succession.addSuccessor(key, state.kind())) {
         model.findValidUntil(key, isKnown);
         state = evaluateKey(key, false, isKnown);
       }
@@ -311,7 +329,8 @@ final class KeyReporter {
     if (key.isRowAbsent && state.hasTrait(KeyState.Trait.LATER_WRITE)) {
       model.getRows().recordGap();
     }
-    sent.absentUntil = state.isAbsent() ? state.validUntil() : Positions.MAX;
+    sent.gapValidUntil = GapSuccession.canMove(state) ? state.validUntil() : Positions.MAX;
+    sent.rowFingerprint = key.getRowFingerprint();
     if (!state.equals(sent.state)) {
       sent.state = state;
       states.add(

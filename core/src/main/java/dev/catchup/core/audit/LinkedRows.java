@@ -68,7 +68,7 @@ final class LinkedRows {
     long validUntil = findAbsenceEnd(key.cursorVersion);
     if (validUntil != Positions.MAX) {
       key.isRowAbsent = true;
-      key.limitAbsence(validUntil);
+      key.limitValidUntil(validUntil);
     }
   }
 

@@ -47,7 +47,15 @@ record OpenRound(
         getEvaluatedWatermark(),
         heldPosition,
         findMinThreshold(source, isWatermarkStored),
-        model.getCursor());
+        model.getCursor(),
+        isWatermarkExact(source));
+  }
+
+  /** The entries of a snapshot have its position, which the copy may be below. */
+  private boolean isWatermarkExact(SourceShard source) {
+    return snapshot.request().isWatermarkExact()
+        && watermark <= context.head()
+        && watermark >= Math.max(source.getHistoryFloor(), source.getSnapshotPosition());
   }
 
   /** See {@link KeyEvaluator#minThreshold}. */

@@ -52,11 +52,13 @@ public final class CopySession {
       boolean hasUnreadReplica,
       long listedPosition,
       long firstPosition,
+      boolean isWatermarkExact,
       Digest root) {}
 
   private final CopyIndex index;
   private final CellIndex cells = new CellIndex();
   private final ReceivedHeads heads = new ReceivedHeads();
+  private final StoredWatermark stored = new StoredWatermark();
   private final long instanceId;
   private long sequence;
   private long maxVerifiedPosition = Positions.MAX;
@@ -67,10 +69,7 @@ public final class CopySession {
   private boolean hasMissedWrites;
   private boolean isPositionless;
   private boolean hasUnreadableRows;
-  private long storedWatermark = Positions.NONE;
-  private long tentativeWatermark = Positions.NONE;
   private long firstPosition;
-  private boolean isWatermarkAmbiguous;
   private @Nullable InconclusiveRows inconclusiveRows;
   private @Nullable String selectionProblem;
   private long historyFloor = Positions.BEFORE_FIRST;
@@ -108,12 +107,12 @@ public final class CopySession {
   }
 
   public long getStoredWatermark() {
-    return storedWatermark;
+    return stored.getPosition();
   }
 
   /** Returns the stored watermark, or the position before it if it may be the next to read. */
   public long findAppliedWatermark() {
-    return findAmbiguousPosition() == Positions.NONE ? storedWatermark : storedWatermark - 1;
+    return stored.getPosition() - (stored.findAmbiguousPosition() == Positions.NONE ? 0 : 1);
   }
 
   public void setWatermark(long position) {
@@ -122,14 +121,17 @@ public final class CopySession {
 
   /** Unless {@code isMeaningDeclared}, {@code position} may be the applier's next entry to read. */
   public void setWatermark(long position, boolean isMeaningDeclared) {
-    isWatermarkAmbiguous = !isMeaningDeclared;
-    storedWatermark = Math.clamp(position, Positions.BEFORE_FIRST, Positions.MAX);
-    tentativeWatermark = Positions.NONE;
+    stored.setPosition(position, isMeaningDeclared);
   }
 
   /** Follows {@link #setWatermark} with a claim whose writes the store may hide. */
   public void setTentativeWatermark(long position) {
-    tentativeWatermark = Math.min(position, Positions.MAX);
+    stored.setTentativePosition(position);
+  }
+
+  /** See {@link StoredWatermark#setExactPosition}. */
+  public boolean setExactPosition(long position) {
+    return stored.setExactPosition(position);
   }
 
   /** See {@link SessionStart#firstPosition}. A change starts a new session. */
@@ -139,7 +141,7 @@ public final class CopySession {
 
   /** Returns whether the index has a record although the stored watermark precedes every entry. */
   public boolean holdsUnclaimedRecords() {
-    return storedWatermark == Positions.BEFORE_FIRST
+    return stored.getPosition() == Positions.BEFORE_FIRST
         && index.getDigests().computeRoot().count() > 0;
   }
 
@@ -152,8 +154,7 @@ public final class CopySession {
   public void reset() {
     index.clear();
     cells.clear();
-    storedWatermark = Positions.NONE;
-    tentativeWatermark = Positions.NONE;
+    stored.clear();
     firstPosition = 0;
     hasUnreadableRows = false;
   }
@@ -186,8 +187,8 @@ public final class CopySession {
    * @param readStartNanos when the read of the store began that brought it to that state
    */
   public Snapshot takeSnapshot(GapTable table, long readStartNanos, long nowNanos) {
-    boolean hasStoredWatermark = storedWatermark != Positions.NONE;
-    long watermark = Math.max(storedWatermark, tentativeWatermark);
+    long watermark = getWatermark();
+    boolean hasStoredWatermark = watermark != Positions.NONE;
     boolean hasSeenEveryWrite = index.hasSnapshot() && round != null && round.table().equals(table);
     boolean isNewState =
         !hasSeenEveryWrite
@@ -198,7 +199,7 @@ public final class CopySession {
         isNewState || !isEvaluated || (summary != null && summary.firstPosition() != firstPosition);
     // A new session needs the writes only to continue an inference.
     boolean sendsWrites = !isStarting || !(isNewState || hasStoredWatermark);
-    round = new Round(table, describeRead(readStartNanos, nowNanos, watermark));
+    round = new Round(table, describeRead(readStartNanos, nowNanos));
     pruneDecidedKeys(table);
     classifyChanges().recordSnapshot();
     isEvaluated = false;
@@ -232,7 +233,7 @@ public final class CopySession {
     if (hasStoredWatermark) {
       table.recordStoredWatermark(watermark);
     }
-    TableRequest request = createRequest(table, round.read(), watermark);
+    TableRequest request = createRequest(table, round.read(), watermark, stored.isExact());
     Summary previous = summary;
     summary =
         new Summary(
@@ -242,6 +243,7 @@ public final class CopySession {
             decidedKeys != null,
             listedPosition,
             firstPosition,
+            stored.isExact(),
             index.getDigests().computeRoot());
     boolean isRepeated =
         !isStarting && summary.equals(previous) && changes.isEmpty() && table.isEmpty();
@@ -270,14 +272,13 @@ public final class CopySession {
         || summary.maxVerifiedPosition() != maxVerifiedPosition
         || summary.listedPosition() != listedPosition
         || summary.firstPosition() != firstPosition
+        || summary.isWatermarkExact() != stored.isExact()
         || summary.hasUnreadReplica() != (decidedKeys != null);
   }
 
   /** Returns what the copy claims now, or NONE. */
   public long getWatermark() {
-    return storedWatermark == Positions.NONE
-        ? Positions.NONE
-        : Math.max(storedWatermark, tentativeWatermark);
+    return stored.getClaimedPosition();
   }
 
   /** Returns what the copy claimed in the last snapshot, or NONE. */
@@ -317,7 +318,7 @@ public final class CopySession {
             List.of(),
             List.of(),
             index.getDigests().computeRoot(),
-            createRequest(table, round.read(), summary.watermark()),
+            createRequest(table, round.read(), summary.watermark(), summary.isWatermarkExact()),
             false));
   }
 
@@ -412,15 +413,15 @@ public final class CopySession {
 
   /** Writes what the store's reader has delivered: the rows and the stored watermark. */
   public void writeCheckpoint(CheckpointOutput output) throws IOException {
-    output.writeLong(storedWatermark);
+    output.writeLong(stored.getStatedPosition());
     index.writeCheckpoint(output);
   }
 
   /** After an exception the session must be {@link #reset}. */
   public void readCheckpoint(CheckpointInput input) throws IOException {
-    storedWatermark = input.readPosition();
+    stored.restorePosition(input.readPosition());
     index.readCheckpoint(input);
-    index.drainRemovedRecords(storedWatermark == Positions.NONE); // Tracks the downtime's losses.
+    index.drainRemovedRecords(getWatermark() == Positions.NONE); // Tracks the downtime's losses.
   }
 
   private boolean hasWrittenGapKey(GapTable table) {
@@ -436,7 +437,8 @@ public final class CopySession {
     }
   }
 
-  private TableRequest createRequest(GapTable table, StoreRead read, long watermark) {
+  private TableRequest createRequest(
+      GapTable table, StoreRead read, long watermark, boolean isExact) {
     long claimedPosition = read.ambiguousPosition() == watermark ? watermark - 1 : watermark;
     return table
         .createRequest(
@@ -445,7 +447,8 @@ public final class CopySession {
         .withSessionPositions(
             maxVerifiedPosition,
             listedPosition,
-            read.hasStoredWatermark() ? claimedPosition : heads.findHeadAt(read.startNanos()));
+            read.hasStoredWatermark() ? claimedPosition : heads.findHeadAt(read.startNanos()),
+            isExact);
   }
 
   private SessionStart createStart(GapTable table, boolean hasStoredWatermark) {
@@ -459,27 +462,16 @@ public final class CopySession {
         firstPosition);
   }
 
-  private StoreRead describeRead(long startNanos, long endNanos, long watermark) {
+  private StoreRead describeRead(long startNanos, long endNanos) {
     return new StoreRead(
         startNanos,
         endNanos,
-        storedWatermark != Positions.NONE,
+        getWatermark() != Positions.NONE,
         hasUnreadableRows,
-        findVisiblePosition(watermark),
-        findAmbiguousPosition(),
+        stored.findVisiblePosition(),
+        stored.findAmbiguousPosition(),
         selectionProblem,
         decidedKeys);
-  }
-
-  private long findVisiblePosition(long watermark) {
-    if (findAmbiguousPosition() != Positions.NONE) {
-      return storedWatermark - 1;
-    }
-    return watermark == storedWatermark ? Positions.MAX : storedWatermark;
-  }
-
-  private long findAmbiguousPosition() {
-    return isWatermarkAmbiguous && storedWatermark >= 0 ? storedWatermark : Positions.NONE;
   }
 
   /** While the roots differ, the source only guesses what the copy holds. */

@@ -1,11 +1,12 @@
 package dev.catchup.core.gap;
 
 import dev.catchup.core.report.GapGroup;
-import dev.catchup.core.report.GapKind;
 import dev.catchup.core.round.KeyReport.GapMove;
 import dev.catchup.core.round.KeyState;
 
-/** Gives a gap, with its age and its group, to the key under which its row is absent now. */
+/**
+ * Gives a gap, with its age and its group, to the key under which its row is absent or extra now.
+ */
 final class GapMover {
   private GapMover() {}
 
@@ -16,10 +17,10 @@ final class GapMover {
     Gap gap = from == null ? null : from.gap();
     if (from == null
         || gap == null
-        || gap.kind() != GapKind.ABSENT
         || !(move.keepsAge() || gap.hasGroup())
         || from.state().type() != KeyState.Type.CORRECT
         || to == null
+        || to.state().kind() != gap.kind()
         || (to.gap() != null && (!gap.hasGroup() || to.getGroupId() != GapGroup.NO_ID))
         || !to.isStateCurrent()) {
       return;

@@ -79,9 +79,9 @@ public record KeyReport(
   }
 
   /**
-   * The copy lacks the record of {@code to} in place of that of {@code from}.
+   * The record of {@code to} is absent or extra, in place of that of {@code from}.
    *
-   * @param keepsAge false if it lacks fewer equal rows than before; only a finding then follows
+   * @param keepsAge false if fewer equal rows differ than before; only a finding then follows
    */
   public record GapMove(KeyId from, KeyId to, boolean keepsAge) {}
 

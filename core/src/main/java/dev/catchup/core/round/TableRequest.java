@@ -19,6 +19,7 @@ import java.util.List;
  * @param listedPosition a later entry may concern a record that another shard is shown
  * @param passedPosition the last one that a stored watermark certainly covers; without one, a head
  *     that was read before the read of the copy began
+ * @param isWatermarkExact the table has no key, and the copy has applied no later entry
  */
 public record TableRequest(
     List<StoredRecord> records,
@@ -29,7 +30,8 @@ public record TableRequest(
     long keyLimit,
     long maxVerifiedPosition,
     long listedPosition,
-    long passedPosition) {
+    long passedPosition,
+    boolean isWatermarkExact) {
   /** Bounds {@code records}, and the other states of a reply. The rest follows in later rounds. */
   public static final int MAX_KEY_COUNT = 1 << 18;
 
@@ -49,12 +51,16 @@ public record TableRequest(
         keyLimit,
         Positions.MAX,
         Positions.MAX,
-        Positions.NONE);
+        Positions.NONE,
+        false);
   }
 
   /** Sets the positions that the copy's session knows, and its gap table does not. */
   public TableRequest withSessionPositions(
-      long newMaxVerifiedPosition, long newListedPosition, long newPassedPosition) {
+      long newMaxVerifiedPosition,
+      long newListedPosition,
+      long newPassedPosition,
+      boolean isExact) {
     return new TableRequest(
         records,
         removedKeys,
@@ -64,7 +70,8 @@ public record TableRequest(
         keyLimit,
         newMaxVerifiedPosition,
         newListedPosition,
-        newPassedPosition);
+        newPassedPosition,
+        isExact);
   }
 
   /** Returns the request of a new table. */

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -29,6 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A table without a key, whose updates give a row another key, and a copy that trails it. */
 class LinkedRowTest {
   enum Claim {
+    /** Contiguous, and the copy states that it has applied nothing later. */
+    EXACT,
     CONTIGUOUS,
     MAX_APPLIED,
     NONE
@@ -38,6 +41,9 @@ class LinkedRowTest {
   private record Change(Integer before, Integer after) {}
 
   private record Transaction(long position, List<Change> changes) {}
+
+  private static final List<Claim> TRAILING_CLAIMS =
+      List.of(Claim.CONTIGUOUS, Claim.MAX_APPLIED, Claim.NONE);
 
   private final Map<Integer, Integer> sourceCounts = new HashMap<>();
   private final Map<Integer, Integer> copyCounts = new HashMap<>();
@@ -95,7 +101,7 @@ class LinkedRowTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"CONTIGUOUS", "MAX_APPLIED", "NONE"})
   void confirmsNoGapOfCopyThatStopsBetweenDeleteAndInsertOfUpdate(Claim watermark) {
     loadTable(watermark, 1, 100);
     commitChanges(new Change(100, 101));
@@ -163,7 +169,7 @@ class LinkedRowTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"CONTIGUOUS", "MAX_APPLIED"})
+  @EnumSource(names = {"EXACT", "CONTIGUOUS", "MAX_APPLIED"})
   void keepsFindingForLostEqualRowsUnderInserts(Claim watermark) {
     loadTable(watermark, 1, 1, 1, 1, 1);
     long lossPosition = fixture.head;
@@ -227,7 +233,7 @@ class LinkedRowTest {
     sourceCounts.clear();
     copyCounts.clear();
     pending.clear();
-    loadTable(Claim.values()[random.nextInt(3)], 0, 1, 2);
+    loadTable(TRAILING_CLAIMS.get(random.nextInt(3)), 0, 1, 2);
     int valueCount = random.nextBoolean() ? 4 : 1_000_000;
     int maxPendingCount = 1 << random.nextInt(6);
     long watermark = fixture.head;
@@ -257,9 +263,99 @@ class LinkedRowTest {
     assertThat(fixture.runRounds(3).progress().verifiedPosition()).isEqualTo(fixture.head);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"CONTIGUOUS", "MAX_APPLIED"})
+  void keepsFindingForExtraEqualRowsUnderDeletes(Claim watermark) {
+    loadTable(watermark, IntStream.generate(() -> 1).limit(200).toArray());
+    long damagePosition = fixture.head;
+    addCopyRow(1);
+
+    AuditResult result = null;
+    for (int round = 0; round < 50; round++) {
+      commitChanges(new Change(1, null));
+      commitChanges(new Change(1, null));
+      applyTransactions(1);
+      result = fixture.runRound();
+      assertThat(result.progress().verifiedPosition()).isLessThanOrEqualTo(damagePosition);
+    }
+    assertThat(result.gaps().groups()).singleElement().matches(GapGroup::isConfirmed);
+  }
+
+  /** The count of one value rises, falls or does both, and is never near 0. */
+  @Property(tries = 300, seed = "1", shrinking = ShrinkingMode.OFF)
+  void keepsFindingsForWrongCountAtExactPosition(@ForAll @LongRange(max = Long.MAX_VALUE) long seed)
+      throws IOException {
+    Random random = new Random(seed);
+    sourceCounts.clear();
+    copyCounts.clear();
+    pending.clear();
+    loadTable(Claim.EXACT, IntStream.range(0, 1000).map(index -> index % 2).toArray());
+    int insertPercent = 50 * random.nextInt(3);
+    int surplus = (1 + random.nextInt(3)) * (random.nextBoolean() ? 1 : -1);
+    for (int round = 0; round < 10; round++) {
+      AuditResult result = writeEqualRows(random, insertPercent);
+      assertThat(result.gaps().groups()).isEmpty();
+      assertThat(result.progress().verifiedPosition()).isEqualTo(findAppliedPosition());
+    }
+
+    long damagePosition = findAppliedPosition();
+    changeCopyCount(surplus);
+    List<Long> groupIds = List.of();
+    for (int round = 0; round < 40; round++) {
+      if (round > 2 && random.nextInt(8) == 0) {
+        fixture.replaceSession();
+      } else if (round > 2 && random.nextInt(8) == 0) {
+        FindingOffer offer = fixture.createOffer();
+        fixture.restartCopyAgent(fixture.keeper.getBackup());
+        fixture.acceptOffer(offer);
+      }
+      AuditResult result = writeEqualRows(random, insertPercent);
+      assertThat(result.progress().verifiedPosition()).isLessThanOrEqualTo(damagePosition);
+      if (round == 1) {
+        groupIds = AuditFixture.listGroupIds(result);
+      } else if (round > 1) {
+        assertThat(AuditFixture.listGroupIds(result))
+            .isNotEmpty()
+            .containsExactlyInAnyOrderElementsOf(groupIds);
+        assertThat(result.gaps().groups().stream().mapToLong(GapGroup::recordCount).sum())
+            .isEqualTo(Math.abs(surplus));
+      }
+    }
+
+    changeCopyCount(-surplus);
+    // A key that the copy has not written closes only while no write of it is pending.
+    for (int round = 0; round < 10; round++) {
+      writeEqualRows(random, insertPercent);
+    }
+    AuditResult result = writeEqualRows(random, insertPercent);
+    assertThat(result.gaps().groups()).isEmpty();
+    assertThat(result.progress().verifiedPosition()).isEqualTo(findAppliedPosition());
+  }
+
+  private AuditResult writeEqualRows(Random random, int insertPercent) {
+    for (int count = random.nextInt(6); count > 0; count--) {
+      commitChanges(
+          random.nextInt(100) < insertPercent
+              ? new Change(random.nextBoolean() ? null : 0, 1)
+              : new Change(1, random.nextBoolean() ? null : 0));
+    }
+    applyTransactions(random.nextInt(6));
+    return fixture.runRound();
+  }
+
+  private void changeCopyCount(int difference) {
+    for (int count = Math.abs(difference); count > 0; count--) {
+      if (difference > 0) {
+        addCopyRow(1);
+      } else {
+        removeCopyRow(1);
+      }
+    }
+  }
+
   private void loadTable(Claim watermark, int... values) {
     claim = watermark;
-    fixture = new AuditFixture(watermark == Claim.CONTIGUOUS);
+    fixture = new AuditFixture(watermark == Claim.CONTIGUOUS || watermark == Claim.EXACT);
     for (int value : values) {
       commitChanges(new Change(null, value));
     }
@@ -330,6 +426,9 @@ class LinkedRowTest {
     }
     if (claim != Claim.NONE) {
       fixture.copy.setWatermark(findAppliedPosition());
+    }
+    if (claim == Claim.EXACT) {
+      fixture.copy.setExactPosition(findAppliedPosition());
     }
   }
 

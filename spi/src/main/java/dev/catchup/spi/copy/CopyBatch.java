@@ -245,6 +245,23 @@ public final class CopyBatch {
       addEvent(claim);
     }
 
+    /** See {@link CopyEvent.ExactPosition}. Only the last one of a poll counts. */
+    public void setExactPosition(long position) {
+      qualifyWatermark(new CopyEvent.ExactPosition(position));
+    }
+
+    /** See {@link CopyEvent.TentativeWatermark}. It follows {@link #setWatermark}. */
+    public void setTentativeWatermark(long position) {
+      qualifyWatermark(new CopyEvent.TentativeWatermark(position));
+    }
+
+    /** Such an event changes only with a row or the watermark, so it ends no wait. */
+    private void qualifyWatermark(CopyEvent event) {
+      synchronized (consumerLock) {
+        consumer.acceptEvent(id, event);
+      }
+    }
+
     /** Gives the shard each shared watermark from now on, until its next row, event or problem. */
     public void shareWatermark() {
       synchronized (consumerLock) {

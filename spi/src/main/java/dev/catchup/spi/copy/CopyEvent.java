@@ -1,5 +1,6 @@
 package dev.catchup.spi.copy;
 
+import dev.catchup.spi.Positions;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.ShardStorage;
 import java.util.Map;
@@ -9,7 +10,28 @@ import java.util.Map;
  * {@link Reset}. Without a {@link Watermark}, the agent infers one from the rows.
  */
 public sealed interface CopyEvent
-    permits Watermark, CopyEvent.Reset, CopyEvent.RowsUnreadable, CopyEvent.HashForms {
+    permits Watermark,
+        CopyEvent.TentativeWatermark,
+        CopyEvent.ExactPosition,
+        CopyEvent.Reset,
+        CopyEvent.RowsUnreadable,
+        CopyEvent.HashForms {
+  /**
+   * The applier of a table without a key has applied every entry through {@code position} or the
+   * {@link Watermark}, whichever is higher, and no later one. Only that tells a wrong number of
+   * equal rows from the right number at another position.
+   *
+   * @param position {@link Positions#NONE} withdraws the statement
+   */
+  record ExactPosition(long position) implements CopyEvent {}
+
+  /**
+   * The applier has applied the entry at {@code position}, but claims only the {@link Watermark}
+   * before this event. A late entry between the two is overdue, and never missing. It lasts until
+   * the next watermark.
+   */
+  record TentativeWatermark(long position) implements CopyEvent {}
+
   /** Forgets the rows and the watermark. All that the shard holds follows. */
   record Reset() implements CopyEvent {}
 

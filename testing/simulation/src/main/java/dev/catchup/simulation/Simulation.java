@@ -35,6 +35,9 @@ final class Simulation {
   /** The seeds from this one on run a {@link JoinSimulation}. */
   static final long FIRST_JOIN_SEED = 1_000_000_000;
 
+  /** Those from this one on run a {@link KeylessSimulation}. */
+  static final long FIRST_KEYLESS_SEED = 100_000_000_000L;
+
   private static final long START_PHASE_MILLIS = 8_000;
   private static final long FAULT_PHASE_MILLIS = 90_000;
   private static final long RECOVERY_TIMEOUT_MILLIS = 30_000;
@@ -60,6 +63,9 @@ final class Simulation {
   static Totals runSeed(long seed, @Nullable Consumer<String> traceSink) {
     Scheduler scheduler = new Scheduler(traceSink);
     try {
+      if (seed >= FIRST_KEYLESS_SEED) {
+        return new KeylessSimulation(seed, scheduler).runPhases();
+      }
       return seed >= FIRST_JOIN_SEED
           ? new JoinSimulation(seed, scheduler).runPhases()
           : new Simulation(seed, scheduler).runPhases();

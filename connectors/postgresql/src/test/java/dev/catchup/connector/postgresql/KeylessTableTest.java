@@ -4,8 +4,6 @@ import static dev.catchup.connector.postgresql.TestCluster.awaitMinute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.connector.postgresql.TestCluster.View;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -13,67 +11,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Audits a table without a key on a subscriber and a standby. */
-class KeylessTableTest {
-  private static final String COLUMNS = "actor text, amount int";
-
-  /** Most rows have an equal one, so that every write changes a count. */
-  private static final String WRITE =
-      """
-      INSERT INTO t SELECT 'writer', floor(random() * 5) FROM generate_series(1, 2);
-      UPDATE t SET amount = floor(random() * 5)
-        WHERE ctid = (SELECT ctid FROM t WHERE actor = 'writer' ORDER BY random() LIMIT 1);
-      DELETE FROM t WHERE ctid = (SELECT ctid FROM t WHERE actor = 'writer' ORDER BY random() LIMIT 1)
-      """;
-
-  private static TestServer source;
-  private static TestServer subscriber;
-  private static TestServer standby;
-
-  @TempDir Path directory;
-  private TestCluster cluster;
-
-  @BeforeAll
-  static void startServers() throws Exception {
-    source = TestServer.startPrimary();
-    subscriber = TestServer.startPrimary();
-    standby = source.startStandby();
-    source.setParameter("max_slot_wal_keep_size", "1GB");
-  }
-
-  @AfterAll
-  static void stopServers() throws Exception {
-    standby.close();
-    subscriber.close();
-    source.close();
-  }
-
-  @BeforeEach
-  void createTables() throws Exception {
-    subscriber.executeSql("DROP SUBSCRIPTION IF EXISTS s");
-    source.createTable(COLUMNS);
-    subscriber.createTable(COLUMNS);
-    source.executeSql(
-        "ALTER TABLE t REPLICA IDENTITY FULL",
-        "INSERT INTO t SELECT 'writer', amount % 5 FROM generate_series(1, 2000) amount");
-    subscriber.executeSql(
-        "ALTER TABLE t REPLICA IDENTITY FULL",
-        "CREATE SUBSCRIPTION s CONNECTION '%s' PUBLICATION p"
-            .formatted(source.formatConnectionInfo()));
-  }
-
-  @AfterEach
-  void stopCluster() {
-    cluster.close();
-  }
-
+class KeylessTableTest extends KeylessTestBase {
   @Test
   void countsAbsentAndExtraRowsByTheHashThatSqlComputes() throws Exception {
     startCluster(new View("copy", subscriber, "subscription", "watermark: contiguous"));
@@ -164,10 +105,6 @@ class KeylessTableTest {
     cluster.waitForFindings(
         "copy",
         "unexpected:" + source.queryText("SELECT md5(t::text) FROM t WHERE actor = 'once'") + "#2");
-  }
-
-  private void startCluster(View... views) throws IOException {
-    cluster = new TestCluster(directory, source.getUrl(), List.of("a", "b"), views);
   }
 
   private void waitUntilVerified() throws SQLException {

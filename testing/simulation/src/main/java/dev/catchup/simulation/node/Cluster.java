@@ -33,6 +33,7 @@ public final class Cluster {
   private final SplittableRandom random;
   private final List<Applier> appliers = new ArrayList<>();
   private final @Nullable JoinCopy joinCopy;
+  private @Nullable AuditedCopy auditedCopy;
   private @Nullable ClusterObserver observer;
   private long reloadEndMillis;
 
@@ -49,6 +50,7 @@ public final class Cluster {
       Parameters parameters,
       @Nullable JoinCopy joinCopy) {
     this.joinCopy = joinCopy;
+    auditedCopy = joinCopy;
     this.scheduler = scheduler;
     this.random = random;
     this.parameters = parameters;
@@ -126,8 +128,13 @@ public final class Cluster {
     return getApplier().getStore();
   }
 
+  /** Replaces the plain store for every owner. Must precede the start of any node. */
+  public void setAuditedCopy(AuditedCopy copy) {
+    auditedCopy = copy;
+  }
+
   AuditedCopy getAuditedCopy() {
-    return joinCopy == null ? getStore() : joinCopy;
+    return auditedCopy == null ? getStore() : auditedCopy;
   }
 
   public CopyAgentNode getOwner() {

@@ -193,6 +193,9 @@ final class SourceReaderModel {
         Keys.encodeKey(entry.key()),
         computeFingerprints(entry),
         snapshot == null ? entry.wallMillis() : cluster.source.readWallMillis());
+    if (snapshot == null && cluster.source.getLog().isKeyUpdate(entry.position())) {
+      state.getRecords().markKeyUpdate(Keys.getId(entry.key()));
+    }
     if (snapshot != null
         && cursor.historyId().equals(snapshot.historyId())
         && entry.position() <= cursor.position()) {

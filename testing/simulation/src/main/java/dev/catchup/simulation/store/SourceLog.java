@@ -3,8 +3,10 @@ package dev.catchup.simulation.store;
 import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -15,6 +17,7 @@ public final class SourceLog {
   private final String historyId;
   private final List<LogEntry> entries = new ArrayList<>();
   private final List<List<LogEntry>> entriesByKey;
+  private final Set<Long> keyUpdatePositions = new HashSet<>();
 
   /** By key, the position of its last undecodable entry. */
   private final long[] undecodablePositions;
@@ -154,6 +157,15 @@ public final class SourceLog {
       }
     }
     return row.isAbsent() ? validUntil : Positions.NONE;
+  }
+
+  /** Returns whether the entries at {@code position} move one row to another key. */
+  public boolean isKeyUpdate(long position) {
+    return keyUpdatePositions.contains(position);
+  }
+
+  void markKeyUpdate(long position) {
+    keyUpdatePositions.add(position);
   }
 
   void appendEntry(LogEntry entry) {

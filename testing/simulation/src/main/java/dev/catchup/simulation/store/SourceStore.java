@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The source store and the workload that writes to it. */
 public final class SourceStore extends Node {
@@ -81,6 +82,23 @@ public final class SourceStore extends Node {
                     createEntry(
                         position, key, drawOperation(), random.nextInt(parameters.valueCount)))
             .toList());
+  }
+
+  /** Removes a key, adds one with {@code value}, or does both as one update of a row. */
+  long commitRowChange(@Nullable Integer removedKey, @Nullable Integer addedKey, int value) {
+    long position = getLog().getHead() + 1;
+    List<LogEntry> entries = new ArrayList<>();
+    if (removedKey != null) {
+      entries.add(createEntry(position, removedKey, Operation.DELETE, 0));
+    }
+    if (addedKey != null) {
+      entries.add(createEntry(position, addedKey, Operation.WRITE, value));
+    }
+    if (entries.size() > 1) {
+      getLog().markKeyUpdate(position);
+    }
+    commitEntries(entries);
+    return position;
   }
 
   void addListener(Consumer<List<LogEntry>> listener) {

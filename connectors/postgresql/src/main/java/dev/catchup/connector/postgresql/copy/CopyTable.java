@@ -84,10 +84,9 @@ final class CopyTable {
   private final RowHasher hasher;
   private final CopySelector selector;
   private final Backoff retryBackoff = new Backoff();
-  private SubscriptionProgress subscription = new SubscriptionProgress();
+  private TableProgress progress;
   private Map<Integer, SourceSchema> sourceSchemas = Map.of();
   private boolean hasNewSourceSchemas;
-  private Optional<String> unreadyRelation = Optional.empty();
   private List<FieldStorage> fields = List.of();
 
   /** The catalog's version as of {@code fields}. */
@@ -118,6 +117,7 @@ final class CopyTable {
     this.shards = Set.copyOf(shards);
     this.hasher = hasher;
     selector = new CopySelector(copy);
+    progress = new TableProgress(copy, location.isListed());
   }
 
   TableLocation getLocation() {
@@ -141,7 +141,7 @@ final class CopyTable {
   }
 
   SubscriptionProgress getProgress() {
-    return subscription;
+    return progress.getSubscription();
   }
 
   OptionalLong getWatermark() {
@@ -170,7 +170,7 @@ final class CopyTable {
     if (!ownSchemas.isEmpty() && !ownSchemas.equals(sourceSchemas)) {
       if (!sourceSchemas.isEmpty()
           && !listStoreIds(ownSchemas).containsAll(listStoreIds(sourceSchemas))) {
-        subscription.discardWorkerProgress();
+        getProgress().discardWorkerProgress();
       }
       sourceSchemas = ownSchemas;
       hasNewSourceSchemas = true;
@@ -271,14 +271,7 @@ final class CopyTable {
   void readProgress(SubscriptionCatalog subscriptions) throws SQLException, IOException {
     getFollower().checkDamage();
     checkIdentity(getFollower().getSchema());
-    TableSchema schema = getFollower().getSchema();
-    if (copy.watermarkSource() == WatermarkSource.SUBSCRIPTION) {
-      subscription.readWorkerStatus(subscriptions, schema);
-    }
-    unreadyRelation =
-        location.isListed()
-            ? subscriptions.findUnreadyRelation(schema)
-            : subscription.findUnreadyRelation();
+    progress.readCatalog(subscriptions, getFollower().getSchema());
   }
 
   /** Returns false if the channel has more messages. */
@@ -325,17 +318,11 @@ final class CopyTable {
   void reportWatermark(ServerStatus status, CopyBatch batch) throws SQLException, IOException {
     TableFollower follower = getFollower();
     RowMapper mapper = getFeed().mapper();
-    watermark =
-        switch (copy.watermarkSource()) {
-          case SUBSCRIPTION ->
-              OptionalLong.of(subscription.updateWatermark(status, follower.getFeed()));
-          case REPLAY -> OptionalLong.of(follower.getFeed().getPosition());
-          case INFERRED -> OptionalLong.empty();
-        };
+    watermark = progress.updateWatermark(status, follower.getFeed());
     TableSchema schema = follower.getSchema();
     var catalog = new ColumnCatalog(getSession().getConnection(), schema.getOid());
     Map<SourceSchema, Optional<String>> problemsBySchema = new HashMap<>();
-    isSteady = location.isListed() && !subscription.isProgressHidden() && unreadyRelation.isEmpty();
+    isSteady = location.isListed() && progress.findProblem().isEmpty();
     for (int shard : shards) {
       SourceSchema source = selector.getSchema(shard);
       if (!problemsBySchema.containsKey(source)) {
@@ -354,18 +341,13 @@ final class CopyTable {
       Optional<String> problem = requireNonNull(problemsBySchema.get(source));
       isSteady &= problem.isEmpty() && watermark.orElse(Positions.MAX) >= source.position();
       watermark.ifPresent(position -> getShard(batch, shard).setWatermark(Watermark.of(position)));
-      if (problem.isPresent()) {
-        getShard(batch, shard).setProblem(ShardProblem.misconfigured(problem.get()));
-      } else if (subscription.isProgressHidden()) {
-        getShard(batch, shard)
-            .setProblem(ShardProblem.unavailable(SubscriptionProgress.HIDDEN_PROGRESS_DETAIL));
-      } else if (unreadyRelation.isPresent()) {
-        getShard(batch, shard)
-            .setProblem(
-                ShardProblem.unavailable(
-                    "the subscription has not finished the initial synchronization of %s; if this lasts, see the subscriber's log"
-                        .formatted(unreadyRelation.get())));
+      if (copy.numbersEqualRows(schema)) {
+        getShard(batch, shard).setExactPosition(progress.findExactPosition(follower.getFeed()));
       }
+      problem
+          .map(ShardProblem::misconfigured)
+          .or(progress::findProblem)
+          .ifPresent(getShard(batch, shard)::setProblem);
     }
   }
 
@@ -462,7 +444,7 @@ final class CopyTable {
     } else {
       failure = retryBackoff.recordFailure(startNanos, cause);
       // The table that comes back may be another one, with another subscription.
-      subscription = new SubscriptionProgress();
+      progress = new TableProgress(copy, location.isListed());
     }
   }
 

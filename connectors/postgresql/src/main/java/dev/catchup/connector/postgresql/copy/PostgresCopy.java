@@ -9,6 +9,7 @@ import dev.catchup.connector.postgresql.table.SetupPlanner;
 import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableLocator;
 import dev.catchup.connector.postgresql.table.TableSchema;
+import dev.catchup.connector.postgresql.watermark.PostgresWatermarkConnector;
 import dev.catchup.connector.support.key.RecordLayout;
 import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.InvalidOptionException;
@@ -22,6 +23,7 @@ import dev.catchup.spi.TableSetup;
 import dev.catchup.spi.ViewDefinition;
 import dev.catchup.spi.copy.Copy;
 import dev.catchup.spi.copy.CopyReader;
+import dev.catchup.spi.copy.WatermarkSourceAware;
 import dev.catchup.spi.source.Source;
 import dev.catchup.spi.verify.OneOffCopy;
 import dev.catchup.spi.verify.OneOffScope;
@@ -41,15 +43,17 @@ import java.util.TreeSet;
 /**
  * Tables of one database. Each holds one shard of a view, or all those of one table of the source.
  *
+ * @param watermarkSlotName empty unless the watermark is that of a slot on the source
  * @param positionColumn empty if the tables store no position
  */
 public record PostgresCopy(
     TableLocator locator,
     WatermarkSource watermarkSource,
+    String watermarkSlotName,
     String positionColumn,
     ViewDefinition view,
     RecordLayout layout)
-    implements Copy, StoreCheck, TableSetup, RowHashing, OneOffCopy {
+    implements Copy, StoreCheck, TableSetup, RowHashing, OneOffCopy, WatermarkSourceAware {
   public static PostgresCopy parseOptions(Options options, ViewDefinition view) {
     WatermarkSource watermarkSource = WatermarkSource.parseOption(options);
     // With several hosts in the URL, a standby that is promoted is replaced by another one.
@@ -61,6 +65,7 @@ public record PostgresCopy(
             TableLocator.parseOptions(
                 options, database, view.copyShards(), parsePatterns(options, view)),
             watermarkSource,
+            "",
             options.findString("position_column").orElse(""),
             view,
             parseLayout(options));
@@ -137,6 +142,12 @@ public record PostgresCopy(
   }
 
   @Override
+  public Copy withWatermarkSource(dev.catchup.spi.copy.WatermarkSource source) {
+    String slotName = PostgresWatermarkConnector.findSlotName(source).orElse("");
+    return new PostgresCopy(locator, watermarkSource, slotName, positionColumn, view, layout);
+  }
+
+  @Override
   public CopyReader openReader(Set<ShardId> shards, RowHasher hasher) {
     return new PostgresCopyReader(watermarkSource, shards, added -> createTables(added, hasher));
   }
@@ -195,6 +206,7 @@ public record PostgresCopy(
         new PostgresCopy(
             locator.withSubsets(scope.subsetsByShard()),
             watermarkSource,
+            watermarkSlotName,
             positionColumn,
             view,
             layout),
@@ -207,6 +219,11 @@ public record PostgresCopy(
         ? WatermarkDetector.detectWatermarkSource(primary.getPrimary(), locator.getDatabase())
             .map(detected -> detected.name().toLowerCase(Locale.ROOT))
         : Optional.empty();
+  }
+
+  /** Returns whether the keys of the table's records are those of a source without a key. */
+  boolean numbersEqualRows(TableSchema schema) {
+    return schema.isMultiset() && layout.isKeyStoredId();
   }
 
   /** Returns the shard numbers in each table, by the source's name and the copy's location. */

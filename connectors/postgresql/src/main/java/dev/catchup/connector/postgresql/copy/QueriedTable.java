@@ -15,6 +15,7 @@ import dev.catchup.connector.postgresql.table.TableLocation;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.ConfigurationMismatchException;
+import dev.catchup.spi.Positions;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.ShardProblem;
@@ -104,8 +105,19 @@ final class QueriedTable {
                 new Object2LongOpenHashMap<>());
         previous.mapper().resetShards(batch);
       }
+      PositionedSnapshot snapshot = planSnapshot(connection.getConnection(), schema);
       connection.detachConnection().ifPresent(connections::returnConnection);
-      Contents present = readRows(connections, previous, batch);
+      Contents present =
+          readRows(
+              snapshot == null
+                  ? RowScanner.createExactScanner(connections, location.subset())
+                  : RowScanner.createSnapshotScanner(connections.getDatabase(), snapshot),
+              previous,
+              batch);
+      if (store.copy().numbersEqualRows(schema)) {
+        long position = snapshot == null ? Positions.NONE : snapshot.getPosition();
+        listShards().forEach(shard -> batch.getShard(shard).setExactPosition(position));
+      }
       reportStatus(connection.getConnection(), present, watermark, batch);
       contents = present;
       connection.detachConnection().ifPresent(connections::returnConnection);
@@ -147,7 +159,21 @@ final class QueriedTable {
     return schema;
   }
 
-  private Contents readRows(ScanConnections connections, Contents previous, CopyBatch batch)
+  /** Returns null unless the table has no key, and its applier's positions are the source's. */
+  private @Nullable PositionedSnapshot planSnapshot(Connection connection, TableSchema schema)
+      throws SQLException {
+    if (!store.copy().numbersEqualRows(schema)) {
+      return null;
+    }
+    return store.copy().watermarkSource() == WatermarkSource.REPLAY
+        ? PositionedSnapshot.createForStandby()
+        : SourceSubscription.findSubscription(
+                store.copy(), new SubscriptionCatalog(connection), schema)
+            .map(PositionedSnapshot::createForSubscriber)
+            .orElse(null);
+  }
+
+  private Contents readRows(RowScanner scanner, Contents previous, CopyBatch batch)
       throws SQLException, IOException {
     TableSchema schema = previous.schema();
     Contents present =
@@ -172,7 +198,7 @@ final class QueriedTable {
             present.mapper().putRow(key, encoder.encodeRow(row), batch);
           }
         };
-    scanRows(connections, schema, consumer);
+    scanRows(scanner, schema, consumer);
     if (!repeatedKeys.isEmpty()) {
       throw new ConfigurationMismatchException(
           "%s has several rows with the key %s".formatted(schema.name(), repeatedKeys.getFirst()));
@@ -184,11 +210,10 @@ final class QueriedTable {
     return present;
   }
 
-  private void scanRows(
-      ScanConnections connections, TableSchema schema, Consumer<StoredRow> consumer)
+  private void scanRows(RowScanner scanner, TableSchema schema, Consumer<StoredRow> consumer)
       throws SQLException, IOException {
     ReadBudget budget = store.budget();
-    try (RowScanner scanner = RowScanner.createExactScanner(connections, location.subset())) {
+    try (scanner) {
       scanner.listBlocks(schema);
       while (!scanner.isFinished()) {
         LockSupport.parkNanos(budget.getDelayNanos());

@@ -17,7 +17,12 @@ import java.util.OptionalLong;
 /** The subscriptions of a copy's database, read once for all of its tables. */
 final class SubscriptionCatalog {
   /** A row of pg_subscription_rel; {@code synchronizedPosition} ends its initial copy. */
-  record Relation(String name, String originName, boolean isReady, long synchronizedPosition) {}
+  record Relation(
+      String name,
+      String originName,
+      boolean isReady,
+      long synchronizedPosition,
+      String slotName) {}
 
   /** Each change of a relation's state replaces its row, and so its xmin. */
   private static final String STATUS_QUERY =
@@ -32,8 +37,8 @@ final class SubscriptionCatalog {
   private static final String RELATION_QUERY =
       """
       SELECT srrelid, srrelid::regclass, 'pg_' || srsubid, srsubstate = 'r',
-        coalesce(srsublsn - '0/0', 0)
-      FROM pg_subscription_rel
+        coalesce(srsublsn - '0/0', 0), coalesce(subslotname, '')
+      FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid
       """;
 
   private static final String STORED_PROGRESS_QUERY =
@@ -133,7 +138,11 @@ final class SubscriptionCatalog {
         relationsByOid.put(
             result.getLong(1),
             new Relation(
-                result.getString(2), result.getString(3), result.getBoolean(4), result.getLong(5)));
+                result.getString(2),
+                result.getString(3),
+                result.getBoolean(4),
+                result.getLong(5),
+                result.getString(6)));
       }
     }
   }

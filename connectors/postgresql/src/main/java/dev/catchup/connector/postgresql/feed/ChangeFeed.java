@@ -140,6 +140,11 @@ public final class ChangeFeed implements AutoCloseable {
     return router.findOriginPosition(originName);
   }
 
+  /** See {@link FeedRouter#findExactOriginPosition}; valid while the feed is at the head. */
+  public OptionalLong findExactOriginPosition(String originName) {
+    return router.findExactOriginPosition(originName);
+  }
+
   /** Delivers the transactions through the head of {@code status}; returns false on timeout. */
   public boolean readToHead(ServerStatus status, Duration timeout, RowListener listener)
       throws SQLException, IOException {

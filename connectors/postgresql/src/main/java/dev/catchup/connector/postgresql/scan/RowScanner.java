@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql.scan;
 
+import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ScanConnections;
 import dev.catchup.connector.postgresql.table.StoredRow;
 import dev.catchup.connector.postgresql.table.TableSchema;
@@ -12,6 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One pass over the rows of a table, in steps. */
 public interface RowScanner extends AutoCloseable {
+
+  /** Begins the one transaction of a scan. */
+  interface TransactionStarter {
+    /** {@code setupSql} must be the first statements of the transaction that it leaves open. */
+    void startTransaction(Connection connection, String setupSql) throws SQLException, IOException;
+  }
+
+  /** Returns a scanner that reads all rows in the transaction that {@code starter} begins. */
+  static RowScanner createSnapshotScanner(Database database, TransactionStarter starter) {
+    return new SingleSnapshotScanner(database, starter);
+  }
 
   /** Returns a scanner that delivers each key as of one instant, without the help of a feed. */
   static RowScanner createExactScanner(ScanConnections connections, @Nullable KeySubset subset) {

@@ -25,6 +25,7 @@ final class SingleSnapshotScanner implements RowScanner {
   private static final int TUPLE_BYTE_COUNT = 32;
 
   private final LazyConnection connection;
+  private final TransactionStarter starter;
   private @Nullable SnapshotVisibility visibility;
   private @Nullable RowCursor cursor;
   private long totalByteCount;
@@ -32,6 +33,11 @@ final class SingleSnapshotScanner implements RowScanner {
   private boolean isFinished;
 
   SingleSnapshotScanner(Database database) {
+    this(database, Database::executeStatement);
+  }
+
+  SingleSnapshotScanner(Database database, TransactionStarter starter) {
+    this.starter = starter;
     connection = new LazyConnection(database::openScanConnection);
   }
 
@@ -45,7 +51,7 @@ final class SingleSnapshotScanner implements RowScanner {
   }
 
   @Override
-  public long listBlocks(TableSchema schema) throws SQLException {
+  public long listBlocks(TableSchema schema) throws SQLException, IOException {
     Connection open = connection.getConnection();
     try (PreparedStatement statement =
         open.prepareStatement("SELECT sum(pg_table_size(oid)) FROM unnest(?::oid[]) oid")) {
@@ -57,7 +63,7 @@ final class SingleSnapshotScanner implements RowScanner {
     open.setAutoCommit(false);
     // The lock precedes the snapshot, which would see a table that is rewritten in between as
     // empty.
-    Database.executeStatement(
+    starter.startTransaction(
         open,
         "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET LOCAL enable_seqscan = on; LOCK TABLE %s IN ACCESS SHARE MODE"
             .formatted(schema.name()));

@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,10 @@ public final class FeedRouter implements AutoCloseable {
   private final Set<TableChannel> writtenChannels = new LinkedHashSet<>();
 
   private final Map<String, Long> positionsByOrigin = new HashMap<>();
+
+  /** The origins that have committed since the last streamed transaction, which names none. */
+  private final Set<String> exactOrigins = new HashSet<>();
+
   private String publication = "";
   private boolean hasRefusedTable;
 
@@ -121,6 +126,13 @@ public final class FeedRouter implements AutoCloseable {
   public OptionalLong findOriginPosition(String originName) {
     Long originPosition = positionsByOrigin.get(originName);
     return originPosition == null ? OptionalLong.empty() : OptionalLong.of(originPosition);
+  }
+
+  /** Like {@link #findOriginPosition}, but empty if a later transaction may have that origin. */
+  public OptionalLong findExactOriginPosition(String originName) {
+    return exactOrigins.contains(originName)
+        ? findOriginPosition(originName)
+        : OptionalLong.empty();
   }
 
   public boolean hasBackfillChannel() {
@@ -329,10 +341,17 @@ public final class FeedRouter implements AutoCloseable {
       pacer.addBytes(message.capacity());
     }
     switch (type) {
-      case 'B' -> begin = message;
+      case 'B' -> {
+        begin = message;
+        if (messages.isReplaying()) {
+          exactOrigins.clear();
+        }
+      }
       case 'O' -> {
         long originPosition = body.getLong();
-        positionsByOrigin.put(PgOutputMessages.readString(body), originPosition);
+        String originName = PgOutputMessages.readString(body);
+        positionsByOrigin.put(originName, originPosition);
+        exactOrigins.add(originName);
       }
       case 'C' -> {
         writtenChannels.forEach(channel -> channel.addMessage(message));

@@ -59,6 +59,13 @@ final class MessageReader implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns whether the message that {@link #pollMessage} returned is of a streamed transaction.
+   */
+  boolean isReplaying() {
+    return committedSpool != null;
+  }
+
   /** Returns a position from which the server would stream each open transaction again. */
   long findStreamingPosition(long feedPosition) {
     return startPositionsById.values().stream().reduce(feedPosition, Math::min);

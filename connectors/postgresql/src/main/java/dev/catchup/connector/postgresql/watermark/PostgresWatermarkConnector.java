@@ -34,6 +34,13 @@ public final class PostgresWatermarkConnector implements WatermarkConnector {
     return new PostgresWatermarks(database, query);
   }
 
+  /** Returns empty unless {@code source} is of this connector, and reads a slot. */
+  public static Optional<String> findSlotName(WatermarkSource source) {
+    return source instanceof PostgresWatermarks(_, SlotQuery query)
+        ? Optional.of(query.getSlotName())
+        : Optional.empty();
+  }
+
   private record PostgresWatermarks(Database database, WatermarkQuery query)
       implements WatermarkSource {
     @Override

@@ -35,6 +35,10 @@ final class SlotQuery implements WatermarkQuery {
     this.slotName = slotName;
   }
 
+  String getSlotName() {
+    return slotName;
+  }
+
   @Override
   public Watermarks queryWatermarks(Connection connection, Set<ShardId> shards)
       throws SQLException, IOException {
