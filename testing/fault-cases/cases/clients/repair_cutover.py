@@ -43,3 +43,25 @@ def check_repair_across_cutover(case, overlaps_repair=True):
     case.observations.append(f"the repair exits with {repair.returncode}: {' '.join((case.directory / 'repair.log').read_text().split())[-400:]}")
     if reverted_count:
         raise VerdictError(f"expected the committed write in each row of the new primary, got {reverted_count} reverted rows; {case.describe_verdicts()}")
+
+
+@register_case(control={"is_written": False})
+def check_repair_after_cutover(case, is_written=True):
+    """remainder-r8-17: the application has moved to the subscriber, and no setting has changed. The repair reverts none of its writes."""
+    case.source = Server(case, "source", f"{TITLE_TABLE}; {PUBLICATION}; {build_insert(1, ROW_COUNT)}", **DURABLE_SLOTS)
+    case.copy = Server(case, "copy", f"{TITLE_TABLE}; {PUBLICATION}; CREATE SEQUENCE ids START {ROW_COUNT + 1}", **DURABLE_SLOTS)
+    case.copy.create_subscription(case.source)
+    case.start_catchup(case.source.build_store_config(),
+                       {**case.copy.build_store_config(watermark_source="subscription"), "repair": {"url": case.copy.url, "user": "postgres"}},
+                       watermark="contiguous")
+    case.assert_baseline()
+    insert = "INSERT INTO items VALUES (nextval('ids'), 'committed')"
+    case.copy.execute_sql(insert)
+    if is_written:
+        case.copy.start_load(insert, 20)
+    case.assert_within(60, "after the first write", "MISSING")
+    exit_code = start_repair(case).wait(150)
+
+    is_kept = case.copy.execute_sql(f"SELECT count(*) FROM items WHERE id = {ROW_COUNT + 1}") == "1"
+    if is_kept != is_written or bool(exit_code) != is_written:
+        raise VerdictError(f"expected {'a refusal' if is_written else 'a repair'}, got exit code {exit_code}: {(case.directory / 'repair.log').read_text()[-400:]}")

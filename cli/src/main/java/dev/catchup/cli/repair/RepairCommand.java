@@ -3,6 +3,7 @@ package dev.catchup.cli.repair;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import dev.catchup.agent.repair.RepairSettings;
 import dev.catchup.agent.verify.Tasks;
 import dev.catchup.cli.client.FindingsClient;
@@ -201,6 +202,7 @@ public final class RepairCommand implements Callable<Integer> {
                     / recordCount);
     Duration retryTimeout = Comparators.min(timeout, MAX_RETRY_TIMEOUT);
     Set<Optional<RepairOption>> failedCopies = new HashSet<>();
+    Map<ShardRepair, GrowthCheck> growthChecks = Maps.toMap(repairs, run::startGrowthCheck);
     for (ShardRepair repair : repairs) {
       Optional<RepairOption> copy = run.config().findOption(repair.getView(), repair.getShard());
       Duration applierTimeout =
@@ -209,7 +211,9 @@ public final class RepairCommand implements Callable<Integer> {
           createProgressBar(
               fraction, () -> repair.getReport().getActivity() + ": " + repair.formatName())) {
         if (run.repairShard(
-            repair, new RepairSettings(keysPerSecond, applierTimeout, retryTimeout))) {
+            repair,
+            requireNonNull(growthChecks.get(repair)),
+            new RepairSettings(keysPerSecond, applierTimeout, retryTimeout))) {
           failedCopies.add(copy);
         }
       }

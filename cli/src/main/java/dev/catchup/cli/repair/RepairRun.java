@@ -34,8 +34,16 @@ record RepairRun(
   private static final Set<String> TRANSIENT_REASONS =
       Set.of("rebuilding", "evidence_expired", "source_agent_behind");
 
+  /** Precedes the first repair of a round, so that all view-shards share one period. */
+  GrowthCheck startGrowthCheck(ShardRepair repair) {
+    return new GrowthCheck(
+        () -> GrowthCheck.countRecords(client.fetchVerdict(repair.createFilter())),
+        GrowthCheck.PERIOD);
+  }
+
   /** Returns whether the copy's applier or webhook has failed, as it will for its other tables. */
-  boolean repairShard(ShardRepair repair, RepairSettings settings) throws InterruptedException {
+  boolean repairShard(ShardRepair repair, GrowthCheck growth, RepairSettings settings)
+      throws InterruptedException {
     repair.getReport().setActivity("waiting for evidence");
     JsonNode verdict = waitForEvidence(repair, settings.applierTimeout());
     Optional<String> evidenceProblem = Recheck.findEvidenceProblem(verdict);
@@ -61,6 +69,10 @@ record RepairRun(
             "keys of the kind 'unmatched' are left alone, since a wrong configuration may explain them");
       }
       if (isApplied && !keys.isEmpty()) {
+        if (method instanceof RowMethod) {
+          repair.getReport().setActivity("checking that the findings do not grow");
+          growth.requireNoGrowth();
+        }
         addNotes(repair, method);
         return applyMethod(method, keys, settings, repair);
       }
