@@ -283,11 +283,7 @@ final class KeyReporter {
     // The quick search can only understate validUntil, and a key's first round decides nothing.
     boolean isKnown = sent != null || lastSampledKeys.contains(key.key);
     model.findValidUntil(key, isKnown);
-    if (evaluator.isWatermarkExact()) {
-      key.compareAtExactPosition(
-          evaluator.source(), evaluator.policy().projection(), evaluator.watermark());
-      key.limitValidUntil(key.isRefuted ? succession.findExactLimit(key, sent) : Positions.MAX);
-    }
+    compareAtExactPosition(key, sent);
     KeyState state = evaluateKey(key, sent != null && sent.wasRemoved, isKnown);
     if (state.type() == KeyState.Type.UNDECIDABLE && undecidableState == null) {
       undecidableState = state;
@@ -345,6 +341,14 @@ final class KeyReporter {
       }
     }
     return state.type();
+  }
+
+  private void compareAtExactPosition(Deviation key, @Nullable SentState sent) {
+    if (evaluator.isWatermarkExact()) {
+      key.compareAtExactPosition(
+          evaluator.source(), evaluator.policy().projection(), evaluator.watermark());
+      key.limitValidUntil(key.isRefuted ? succession.findExactLimit(key, sent) : Positions.MAX);
+    }
   }
 
   private KeyState evaluateKey(Deviation key, boolean wasRemoved, boolean isKnown) {

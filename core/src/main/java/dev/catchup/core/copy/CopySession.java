@@ -235,16 +235,7 @@ public final class CopySession {
     }
     TableRequest request = createRequest(table, round.read(), watermark, stored.isExact());
     Summary previous = summary;
-    summary =
-        new Summary(
-            hasStoredWatermark ? watermark : table.getWatermark(),
-            request.verifiedPosition(),
-            maxVerifiedPosition,
-            decidedKeys != null,
-            listedPosition,
-            firstPosition,
-            stored.isExact(),
-            index.getDigests().computeRoot());
+    summary = createSummary(hasStoredWatermark ? watermark : table.getWatermark(), request);
     boolean isRepeated =
         !isStarting && summary.equals(previous) && changes.isEmpty() && table.isEmpty();
     return new Snapshot(
@@ -449,6 +440,18 @@ public final class CopySession {
             listedPosition,
             read.hasStoredWatermark() ? claimedPosition : heads.findHeadAt(read.startNanos()),
             isExact);
+  }
+
+  private Summary createSummary(long watermark, TableRequest request) {
+    return new Summary(
+        watermark,
+        request.verifiedPosition(),
+        maxVerifiedPosition,
+        decidedKeys != null,
+        listedPosition,
+        firstPosition,
+        stored.isExact(),
+        index.getDigests().computeRoot());
   }
 
   private SessionStart createStart(GapTable table, boolean hasStoredWatermark) {

@@ -20,17 +20,6 @@ final class PositionedSnapshot implements RowScanner.TransactionStarter {
   private static final int MAX_ATTEMPT_COUNT = 2000;
   private static final long RETRY_DELAY_NANOS = 200_000;
 
-  /**
-   * A worker states the position of a commit before it applies that, and has a transaction ID until
-   * the rows are visible. The lateral call reads that ID after the position.
-   */
-  private static final String WORKER_QUERY =
-      """
-      SELECT max(received_lsn - '0/0'), bool_or(backend_xid IS NOT NULL)
-      FROM pg_stat_get_subscription(%d) worker LEFT JOIN pg_stat_get_activity(worker.pid) ON true
-      WHERE relid IS NULL
-      """;
-
   private static final String REPLAY_QUERY = "SELECT pg_last_wal_replay_lsn() - '0/0', false";
 
   /** {@code position} is NONE if no applier is running. */
@@ -45,8 +34,19 @@ final class PositionedSnapshot implements RowScanner.TransactionStarter {
     this.isRequired = isRequired;
   }
 
+  /**
+   * A worker states the position of a commit before it applies that, and has a transaction ID until
+   * the rows are visible. The lateral call reads that ID after the position.
+   */
   static PositionedSnapshot createForSubscriber(SourceSubscription subscription) {
-    return new PositionedSnapshot(WORKER_QUERY.formatted(subscription.getOid()), true);
+    String query =
+        """
+        SELECT max(received_lsn - '0/0'), bool_or(backend_xid IS NOT NULL)
+        FROM pg_stat_get_subscription(%d) worker LEFT JOIN pg_stat_get_activity(worker.pid) ON true
+        WHERE relid IS NULL
+        """
+            .formatted(subscription.getOid());
+    return new PositionedSnapshot(query, true);
   }
 
   /** Each WAL record moves a standby's position, so a busy one may have no exact position. */
