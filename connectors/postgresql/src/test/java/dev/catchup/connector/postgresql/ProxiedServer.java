@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A server behind a proxy that stalls or rejects requests, for the connector contracts. */
 final class ProxiedServer implements ServerProbe, AutoCloseable {
@@ -29,6 +30,11 @@ final class ProxiedServer implements ServerProbe, AutoCloseable {
   String getUrl() {
     return server.getUrl().replace(":" + server.getPort(), ":" + proxy.getPort())
         + "&sslmode=disable&socketTimeout=5";
+  }
+
+  /** Adds each request to {@code count}, until the result is closed. */
+  Fault countRequests(AtomicInteger count) {
+    return proxy.stallRequests(_ -> count.incrementAndGet() < 0);
   }
 
   @Override

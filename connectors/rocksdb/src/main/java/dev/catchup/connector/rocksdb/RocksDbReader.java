@@ -18,6 +18,7 @@ import dev.catchup.spi.copy.CopyBatch;
 import dev.catchup.spi.copy.CopyCondition;
 import dev.catchup.spi.copy.CopyReader;
 import dev.catchup.spi.copy.KeyListing;
+import dev.catchup.spi.copy.PacedScrub;
 import dev.catchup.spi.copy.RecordLookup;
 import dev.catchup.spi.copy.ResumableCopy;
 import dev.catchup.spi.copy.Scrub;
@@ -42,7 +43,12 @@ import org.slf4j.LoggerFactory;
 
 /** Connects the change feed, the scrub and the row decoder of one database. */
 final class RocksDbReader
-    implements CopyReader, Scrub, KeyListing, RecordLookup, ResumableCopy.Reader, IdleMaintenance {
+    implements CopyReader,
+        PacedScrub,
+        KeyListing,
+        RecordLookup,
+        ResumableCopy.Reader,
+        IdleMaintenance {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbReader.class);
 
@@ -87,6 +93,16 @@ final class RocksDbReader
   @Override
   public Scrub.Step scrubStorage(long maxByteCount) throws IOException {
     return scrubber.scrubFiles(maxByteCount);
+  }
+
+  @Override
+  public Scrub.Step scrubStorage(long maxByteCount, double bytesPerSecond) throws IOException {
+    return scrubber.scrubFiles(maxByteCount, bytesPerSecond);
+  }
+
+  @Override
+  public double getPreferredBytesPerSecond() {
+    return Scrubber.PREFERRED_BYTES_PER_SECOND;
   }
 
   @Override

@@ -7,7 +7,6 @@ import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.follow.PendingSnapshot;
 import dev.catchup.connector.postgresql.follow.TableFollower;
-import dev.catchup.connector.postgresql.scan.RowCursor;
 import dev.catchup.connector.postgresql.scan.ScanPacer;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.ServerStatus;
@@ -366,15 +365,14 @@ final class CopyTable {
    *
    * @param failsTable whether a failure is kept for the next read, instead of being thrown
    */
-  Scrub.@Nullable Step scrubTable(long maxByteCount, boolean failsTable) throws IOException {
+  Scrub.@Nullable Step scrubTable(long maxByteCount, int fetchByteCount, boolean failsTable)
+      throws IOException {
     Feed current = feed;
     if (current == null) {
       return null;
     }
     try {
-      return current
-          .follower()
-          .scrubTable(maxByteCount, RowCursor.BULK_FETCH_BYTE_COUNT, current.scrubListener());
+      return current.follower().scrubTable(maxByteCount, fetchByteCount, current.scrubListener());
     } catch (IOException e) {
       if (!failsTable) {
         throw e;

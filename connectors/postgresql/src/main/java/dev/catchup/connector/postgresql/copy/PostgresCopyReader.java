@@ -19,6 +19,7 @@ import dev.catchup.spi.copy.CopyReader;
 import dev.catchup.spi.copy.CopyShardSelection;
 import dev.catchup.spi.copy.FieldStorage;
 import dev.catchup.spi.copy.KeyListing;
+import dev.catchup.spi.copy.PacedScrub;
 import dev.catchup.spi.copy.RecordLookup;
 import dev.catchup.spi.copy.SchemaDependent;
 import dev.catchup.spi.copy.Scrub;
@@ -52,7 +53,7 @@ import org.slf4j.LoggerFactory;
 final class PostgresCopyReader
     implements CopyReader,
         CopyShardSelection,
-        Scrub,
+        PacedScrub,
         KeyListing,
         RecordLookup,
         SchemaDependent,
@@ -179,6 +180,16 @@ final class PostgresCopyReader
   @Override
   public Scrub.Step scrubStorage(long maxByteCount) throws IOException {
     return scrub.scrubStorage(maxByteCount);
+  }
+
+  @Override
+  public Scrub.Step scrubStorage(long maxByteCount, double bytesPerSecond) throws IOException {
+    return scrub.scrubStorage(maxByteCount, bytesPerSecond);
+  }
+
+  @Override
+  public double getPreferredBytesPerSecond() {
+    return CopyScrub.PREFERRED_BYTES_PER_SECOND;
   }
 
   @Override
