@@ -1,5 +1,7 @@
 package dev.catchup.cli;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -140,6 +142,20 @@ class JoinConfigTest {
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("cluster.yaml:" + expectedLine + ":")
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void refusesMoreThan32Tables() throws IOException {
+    assertThat(loadProjection(addJoins(27)).joins().nodes()).hasSize(32);
+    assertThatThrownBy(() -> loadProjection(addJoins(28)))
+        .hasMessageContaining("a view can join at most 32 tables");
+  }
+
+  private static String addJoins(int count) {
+    String join = "        t%d: {table: teams, match: {id: id}, fields: {f%<d: string}}\n";
+    return CONFIG.replace(
+        "copies:",
+        IntStream.range(0, count).mapToObj(join::formatted).collect(Collectors.joining()) + "copies:");
   }
 
   private Projection loadProjection(String text) throws IOException {

@@ -92,6 +92,15 @@ class DocumentProjectorTest {
   }
 
   @Test
+  void rejectsDocumentWhoseFilterExceedsAMillionIterations() {
+    Projection projection = new Projection("doc.c.all(x, doc.c.all(y, x == y))", null, List.of());
+    String json = "{\"c\":[%s1]}";
+
+    assertThat(projectDocument(projection, json.formatted("1,".repeat(900))).causes()).isEmpty();
+    assertThat(projectDocument(projection, json.formatted("1,".repeat(1000))).causes()).hasSize(1);
+  }
+
+  @Test
   void cachesFilterResultsOnlyForEqualMembers() {
     CachingFilter filter = new CachingFilter("has(doc.a) && doc.b % 3 == 0", new ValueHasher(SEED));
     JsonDocument document = new JsonDocument(new ValueHasher(SEED));
