@@ -57,6 +57,7 @@ public record RowsEvent(int type, TableMap table, ByteBuffer body) {
       throws IOException {
     BitSet nulls = readBits(input, present.cardinality());
     String[] values = new String[parameters.length];
+    BitSet undecodedIndexes = new BitSet(0);
     int presentIndex = 0;
     for (int index = 0; index < values.length; index++) {
       Column column = schema.columns().get(index);
@@ -64,12 +65,15 @@ public record RowsEvent(int type, TableMap table, ByteBuffer body) {
         throw new IOException("a session wrote with a binlog_row_image other than FULL");
       }
       if (present.get(index) && !nulls.get(presentIndex++)) {
-        values[index] =
-            ValueDecoder.readValue(
-                input, Byte.toUnsignedInt(table.types()[index]), parameters[index], column);
+        int type = Byte.toUnsignedInt(table.types()[index]);
+        if (!ValueDecoder.skipOversizedValue(input, type, parameters[index], column)) {
+          values[index] = ValueDecoder.readValue(input, type, parameters[index], column);
+        } else if (!column.isComputedOnRead()) {
+          undecodedIndexes.set(index);
+        }
       }
     }
-    return schema.encodeRow(values);
+    return schema.encodeRow(values, undecodedIndexes);
   }
 
   private static BitSet readBits(ByteBuffer input, int bitCount) {

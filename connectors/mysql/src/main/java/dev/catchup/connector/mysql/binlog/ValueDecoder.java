@@ -63,6 +63,18 @@ final class ValueDecoder {
     return parameters;
   }
 
+  /** Returns whether it has passed the next value; see {@link Column#isOversized}. */
+  static boolean skipOversizedValue(ByteBuffer input, int type, int parameter, Column column) {
+    if (type != BLOB && type != GEOMETRY) {
+      return false;
+    }
+    int start = input.position();
+    long length = Session.readLittleEndian(input, parameter);
+    boolean isOversized = column.isOversized(length);
+    input.position(isOversized ? Math.toIntExact(input.position() + length) : start);
+    return isOversized;
+  }
+
   static String readValue(ByteBuffer input, int type, int parameter, Column column)
       throws IOException {
     int low = parameter & 0xFF;

@@ -1,5 +1,6 @@
 package dev.catchup.connector.mysql.copy;
 
+import dev.catchup.spi.OversizedValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
@@ -35,7 +36,7 @@ record SourceForm(Map<String, Member> membersByColumn, List<KeyColumn> keyColumn
   record Member(String name, ValueConversion conversion) {
     /** Text that is no JSON stays a string, and so differs from the source's value. */
     String convertJson(String json) {
-      if (conversion.equals(ValueConversion.IDENTITY) || json.equals("null")) {
+      if (conversion.equals(ValueConversion.IDENTITY) || json.equals("null") || json.equals(OversizedValue.MARKER)) {
         return json;
       }
       String text = JsonText.readScalar(json);

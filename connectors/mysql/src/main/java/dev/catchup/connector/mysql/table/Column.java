@@ -1,5 +1,6 @@
 package dev.catchup.connector.mysql.table;
 
+import dev.catchup.spi.OversizedValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.connector.mysql.server.Session;
@@ -137,6 +138,12 @@ public record Column(
 
   public String formatFloat(double value) {
     return CanonicalFloat.formatFloat(value == 0 ? 0 : value, kind == Kind.FLOAT);
+  }
+
+  /** Returns whether a string or a blob alone exceeds the limit of a row, so it need not be decoded. */
+  public boolean isOversized(long byteCount) {
+    return (kind == Kind.BINARY || kind == Kind.TEXT)
+        && byteCount * (kind == Kind.BINARY ? 2 : 1) > OversizedValue.MAX_ROW_BYTE_COUNT;
   }
 
   public String decodeString(byte[] bytes) {

@@ -1,5 +1,9 @@
 package dev.catchup.connector.mysql.table;
 
+import com.google.common.base.Strings;
+import dev.catchup.connector.support.value.OversizedRows;
+import dev.catchup.spi.OversizedValue;
+import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -77,8 +81,17 @@ public record TableSchema(
             .toList());
   }
 
-  /** {@code values} has the canonical text of each column, and null for NULL. */
-  public Row encodeRow(@Nullable String[] values) {
+  /**
+   * {@code values} has the canonical text of each column, and null for NULL.
+   *
+   * @param undecodedIndexes the values that are null because of {@link Column#isOversized}
+   */
+  public Row encodeRow(@Nullable String[] values, BitSet undecodedIndexes) {
+    BitSet oversizedIndexes =
+        OversizedRows.selectValues(
+            values.length,
+            index -> columns.get(index).isComputedOnRead() ? 0 : Strings.nullToEmpty(values[index]).length());
+    oversizedIndexes.or(undecodedIndexes);
     JsonStringEncoder encoder = JsonStringEncoder.getInstance();
     StringBuilder json = new StringBuilder(256).append('{');
     for (int index = 0; index < values.length; index++) {
@@ -89,7 +102,9 @@ public record TableSchema(
       encoder.quoteAsString(column.name(), json.append(json.length() == 1 ? "\"" : ",\""));
       json.append("\":");
       String value = values[index];
-      if (value != null && column.isJsonString()) {
+      if (oversizedIndexes.get(index)) {
+        json.append(OversizedValue.MARKER);
+      } else if (value != null && column.isJsonString()) {
         encoder.quoteAsString(value, json.append('"'));
         json.append('"');
       } else {
@@ -100,20 +115,26 @@ public record TableSchema(
     for (KeyPart part : keyParts) {
       keyValues.add(requireNonNull(values[part.columnIndex()]));
     }
-    return new Row(
-        CompositeKeys.joinValues(keyValues), json.append('}').toString().getBytes(UTF_8));
+    json.append('}');
+    if (!oversizedIndexes.isEmpty()) {
+      json.append(OversizedRows.DOCUMENT_END);
+    }
+    return new Row(CompositeKeys.joinValues(keyValues), json.toString().getBytes(UTF_8));
   }
 
   /** Converts a row of {@link #formatPageQuery}. */
   public Row parseResult(byte[] @Nullable [] results) {
     String[] values = new String[results.length];
+    BitSet undecodedIndexes = new BitSet(0);
     for (int index = 0; index < values.length; index++) {
       byte[] result = results[index];
-      if (result != null) {
+      if (result != null && columns.get(index).isOversized(result.length)) {
+        undecodedIndexes.set(index);
+      } else if (result != null) {
         values[index] = columns.get(index).parseResult(result);
       }
     }
-    return encodeRow(values);
+    return encodeRow(values, undecodedIndexes);
   }
 
   /** Selects the rows that follow {@code lastResult}; the first rows if that is empty. */

@@ -1,5 +1,6 @@
 package dev.catchup.connector.mysql.copy;
 
+import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,7 +41,7 @@ class ColumnComparisonTest {
         createTable(
             createColumn("id", type, kind, false), createColumn("title", type, kind, false));
     SourceForm form = compareColumns(TITLE, table, createSource("id", sourceType)).form();
-    var row = table.encodeRow(new String[] {stored, stored});
+    var row = table.encodeRow(new String[] {stored, stored}, new BitSet());
 
     assertThat(form.convertKey(row.key())).asString(UTF_8).isEqualTo(expected);
     assertThat(form.convertDocument(row.document()))

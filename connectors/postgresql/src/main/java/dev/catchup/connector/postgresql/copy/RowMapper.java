@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql.copy;
 
+import dev.catchup.connector.support.value.OversizedRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
@@ -63,6 +64,7 @@ final class RowMapper {
   private final Object2IntOpenHashMap<KeyId> shardsByRowId = new Object2IntOpenHashMap<>();
 
   private final Map<KeyId, String> mismatchesByRowId = new LinkedHashMap<>();
+  private final OversizedRows oversizedRows = new OversizedRows();
 
   RowMapper(
       PostgresCopy copy,
@@ -122,9 +124,14 @@ final class RowMapper {
     return mismatchesByRowId.values().stream().findFirst();
   }
 
+  OversizedRows getOversizedRows() {
+    return oversizedRows;
+  }
+
   void resetShards(CopyBatch batch) {
     shardsByRowId.clear();
     mismatchesByRowId.clear();
+    oversizedRows.clear();
     shards.forEach(shard -> getShard(batch, shard).reset());
     if (!formHashers.isEmpty()) {
       Map<ShardId, Integer> formsByShard = new TreeMap<>();
@@ -139,6 +146,7 @@ final class RowMapper {
   void putRow(byte[] storedKey, byte @Nullable [] document, CopyBatch batch) {
     KeyId rowId = hasher.hashKey(storedKey, 0, storedKey.length);
     mismatchesByRowId.remove(rowId);
+    oversizedRows.removeRow(rowId);
     Identity identity = null;
     try {
       identity = document == null ? null : identifyRow(storedKey, document);
@@ -163,9 +171,12 @@ final class RowMapper {
     CopyBatch.Shard shard = getShard(batch, identity.shard());
     if (layout.isKeyStoredId()) {
       shard.putRecord(rowId, row.position(), row.hash());
+      oversizedRows.putRow(rowId, rowId, document);
     } else {
       byte[] key = identity.key().getBytes(UTF_8);
-      shard.putRow(rowId, hasher.hashKey(key, 0, key.length), row.position(), row.hash());
+      KeyId keyId = hasher.hashKey(key, 0, key.length);
+      shard.putRow(rowId, keyId, row.position(), row.hash());
+      oversizedRows.putRow(rowId, keyId, document);
     }
     shard.setLastRowCells(row.cells());
     if (!formHashers.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql.table;
 
+import dev.catchup.connector.support.value.OversizedRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.connector.support.value.MalformedText;
@@ -67,9 +68,6 @@ public final class JsonEncoder {
     }
   }
 
-  /** Whitespace after the document, which spares {@link #isOversized} a search. */
-  private static final byte OVERSIZED_ROW_END = '\n';
-
   private static final byte[] NULL = "null".getBytes(UTF_8);
   private static final byte[] TRUE = "true".getBytes(UTF_8);
   private static final byte[] FALSE = "false".getBytes(UTF_8);
@@ -100,7 +98,7 @@ public final class JsonEncoder {
     }
     writeBytes(suffix);
     if (!oversizedIndexes.isEmpty()) {
-      output.write(OVERSIZED_ROW_END);
+      output.write(OversizedRows.DOCUMENT_END);
     }
     byte[] json = Arrays.copyOf(output.array, output.length);
     if (json.length > MAX_REUSED_BYTE_COUNT) {
@@ -108,11 +106,6 @@ public final class JsonEncoder {
       output.reset();
     }
     return json;
-  }
-
-  /** Returns whether a result of {@link #encodeRow} has an {@link OversizedValue}. */
-  public static boolean isOversized(byte[] document) {
-    return document[document.length - 1] == OVERSIZED_ROW_END;
   }
 
   /** Returns the JSON of a value in its text form. */

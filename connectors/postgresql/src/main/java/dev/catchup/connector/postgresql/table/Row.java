@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql.table;
 
+import dev.catchup.connector.support.value.OversizedRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -85,29 +86,14 @@ public final class Row {
     setValue(index, value);
   }
 
-  /** Returns the columns, largest first, without which the row is within its limit. */
   BitSet findOversizedIndexes() {
-    BitSet indexes = new BitSet(0);
-    long byteCount = 0;
-    for (int index = 0; index < values.length; index++) {
-      byte[] value = values[index];
-      if (value != null && value.length > 0 && value[0] == 0) {
-        indexes.set(index);
-      } else {
-        byteCount += countBytes(index);
-      }
-    }
-    while (byteCount > OversizedValue.MAX_ROW_BYTE_COUNT) {
-      int largest =
-          IntStream.range(0, values.length)
-              .filter(index -> !indexes.get(index))
-              .boxed()
-              .max(Comparator.comparingInt(this::countBytes))
-              .orElseThrow();
-      indexes.set(largest);
-      byteCount -= countBytes(largest);
-    }
-    return indexes;
+    return OversizedRows.selectValues(
+        values.length,
+        index -> {
+          byte[] value = values[index];
+          boolean isDiscarded = value != null && value.length > 0 && value[0] == 0;
+          return isDiscarded ? Integer.MAX_VALUE : countBytes(index);
+        });
   }
 
   public void markOmitted(int index) {
