@@ -1,7 +1,5 @@
 package dev.catchup.cli;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,7 +155,8 @@ class JoinConfigTest {
     String join = "        t%d: {table: teams, match: {id: id}, fields: {f%<d: string}}\n";
     return CONFIG.replace(
         "copies:",
-        IntStream.range(0, count).mapToObj(join::formatted).collect(Collectors.joining()) + "copies:");
+        IntStream.range(0, count).mapToObj(join::formatted).collect(Collectors.joining())
+            + "copies:");
   }
 
   private Projection loadProjection(String text) throws IOException {

@@ -21,7 +21,10 @@ class ClosedFindingLimitTest {
       monitor.commitResult(buildResult(1, 2 * step + 2));
     }
 
-    assertThat(monitor.state.listClosedFindings().stream().mapToLong(each -> each.finding().group().id()).summaryStatistics())
+    assertThat(
+            monitor.state.listClosedFindings().stream()
+                .mapToLong(each -> each.finding().group().id())
+                .summaryStatistics())
         .matches(ids -> ids.getCount() == 100_000 && ids.getMin() == 1001);
   }
 }

@@ -13,7 +13,8 @@ class DeferredKeyLimitTest extends PipelineTestBase {
     startCluster("inferred", "");
     cluster.waitUntilVerified(VIEW, primary);
 
-    replicateCommand("INSERT INTO t SELECT id, repeat('x', 1 << 20) FROM generate_series(1, 70) id");
+    replicateCommand(
+        "INSERT INTO t SELECT id, repeat('x', 1 << 20) FROM generate_series(1, 70) id");
     cluster.waitUntilVerified(VIEW, primary);
     cluster.assertNeverMissing(VIEW);
 

@@ -175,7 +175,7 @@ final class BrokerLogReader
                     requireNonNull(replicasByPartition.get(partition)).findLastEpoch(leaderEpoch));
     Map<ShardId, IOException> failures =
         decoders.readReplicas(
-            sortByBacklog(),
+            sortByBacklog(committedOffsets),
             output,
             (replica, writer, mustYield) ->
                 replica.readChanges(
@@ -220,10 +220,19 @@ final class BrokerLogReader
     }
   }
 
-  /** The broker's checkpoint is recent enough to tell the largest. */
-  private List<ReplicaFollower> sortByBacklog() {
+  private List<ReplicaFollower> sortByBacklog(Map<TopicPartition, Long> committedOffsets) {
+    record Backlog(ReplicaFollower replica, long offsetCount) {}
     return replicas.values().stream()
-        .sorted(Comparator.comparingLong(replica -> -replica.countUnreadOffsets(checkpoint)))
+        .map(
+            replica -> {
+              TopicPartition partition = replica.getPartition();
+              long endOffset =
+                  committedOffsets.getOrDefault(
+                      partition, checkpoint.offsets().getOrDefault(partition, 0L));
+              return new Backlog(replica, endOffset - replica.getNextOffset());
+            })
+        .sorted(Comparator.comparingLong(Backlog::offsetCount).reversed())
+        .map(Backlog::replica)
         .toList();
   }
 

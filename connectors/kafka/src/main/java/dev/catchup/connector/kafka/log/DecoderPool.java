@@ -11,11 +11,16 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Decodes the replicas of one read on up to half of the cores; the broker needs the others. */
+/**
+ * Decodes the replicas of one read on half of the cores, and hashes on another quarter; the broker
+ * needs the others.
+ */
 final class DecoderPool {
   interface ReplicaRead {
     /**
@@ -31,9 +36,13 @@ final class DecoderPool {
 
   private final List<RowHasher> hashers;
 
+  /** For the threads that help with the largest backlogs. */
+  private final List<RowHasher> helperHashers;
+
   DecoderPool(RowHasher hasher, int coreCount) {
     int threadCount = Math.clamp(coreCount / 2, 1, MAX_THREAD_COUNT);
     hashers = Stream.generate(hasher::createCopy).limit(threadCount).toList();
+    helperHashers = Stream.generate(hasher::createCopy).limit(threadCount / 2).toList();
   }
 
   /** Returns the failures by shard. {@code replicas} begins with the largest backlogs. */
@@ -49,7 +58,7 @@ final class DecoderPool {
         YIELD_DELAY.toNanos() / Math.max(1, Math.ceilDiv(longReadCount, hashers.size()));
     // One thread decodes a replica, so the largest backlogs would otherwise end long after the
     // rest.
-    List<ReplicaFollower> largest = replicas.stream().limit(hashers.size() / 2).toList();
+    List<ReplicaFollower> largest = replicas.stream().limit(helperHashers.size()).toList();
     Function<ReplicaFollower, BooleanSupplier> mustYield =
         replica -> {
           long yieldNanos =
@@ -60,28 +69,35 @@ final class DecoderPool {
                   && System.nanoTime() - yieldNanos > 0
                   && (queue.isEmpty() ? System.nanoTime() - deadlineNanos > 0 : !isLargest);
         };
-    Workers.runTasks(
-        "log-decoder",
-        hashers.stream()
-            .limit(replicas.size())
-            .map(hasher -> new RowWriter(hasher, output))
-            .<Runnable>map(writer -> () -> drainQueue(queue, read, writer, mustYield, failures))
-            .toList());
-    return failures;
-  }
-
-  private static void drainQueue(
-      Queue<ReplicaFollower> queue,
-      ReplicaRead read,
-      RowWriter writer,
-      Function<ReplicaFollower, BooleanSupplier> mustYield,
-      Map<ShardId, IOException> failures) {
-    for (ReplicaFollower replica; (replica = queue.poll()) != null; ) {
-      try {
-        read.readReplica(replica, writer, mustYield.apply(replica));
-      } catch (IOException e) {
-        failures.put(replica.getShard(), e);
-      }
+    try (ExecutorService executor = Workers.createPool("log-hasher", hashers.size() / 2)) {
+      var helpers =
+          new PipelinedRowWriter.Helpers(
+              executor,
+              new ConcurrentLinkedQueue<>(
+                  helperHashers.stream().map(hasher -> new RowWriter(hasher, output)).toList()));
+      Consumer<RowHasher> drainQueue =
+          hasher -> {
+            RowWriter plainWriter = new RowWriter(hasher, output);
+            for (ReplicaFollower replica; (replica = queue.poll()) != null; ) {
+              RowWriter writer =
+                  largest.contains(replica)
+                      ? new PipelinedRowWriter(hasher, output, replica.getShard(), helpers)
+                      : plainWriter;
+              try {
+                read.readReplica(replica, writer, mustYield.apply(replica));
+              } catch (IOException e) {
+                failures.put(replica.getShard(), e);
+              }
+              writer.flushChanges();
+            }
+          };
+      Workers.runTasks(
+          "log-decoder",
+          hashers.stream()
+              .limit(replicas.size())
+              .<Runnable>map(hasher -> () -> drainQueue.accept(hasher))
+              .toList());
     }
+    return failures;
   }
 }

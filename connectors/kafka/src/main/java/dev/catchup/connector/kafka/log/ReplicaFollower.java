@@ -134,10 +134,9 @@ final class ReplicaFollower {
     return log == null || isResumed || hasBacklog();
   }
 
-  long countUnreadOffsets(HighWatermarkCheckpoint checkpoint) {
+  long getNextOffset() {
     CommittedLog current = log;
-    long readOffset = current == null ? 0 : current.getCursor().getNextOffset();
-    return Math.max(0, checkpoint.offsets().getOrDefault(partition, 0L) - readOffset);
+    return current == null ? 0 : current.getCursor().getNextOffset();
   }
 
   /** Returns whether the last read left committed records for the next one. */

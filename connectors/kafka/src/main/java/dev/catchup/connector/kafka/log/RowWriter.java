@@ -11,7 +11,17 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes the records that one thread decodes, and adds them to their shards. */
-final class RowWriter {
+sealed class RowWriter permits PipelinedRowWriter {
+  record HashedRow(KeyId key, long offset, long rowHash, boolean isDelete) {
+    void addTo(CopyBatch.Shard shard) {
+      if (isDelete) {
+        shard.deleteRecord(key);
+      } else {
+        shard.putRecord(key, offset, rowHash);
+      }
+    }
+  }
+
   /** A record's position is its offset, so no member of the document is left out of its hash. */
   private static final String NO_POSITION_FIELD = "\0";
 
@@ -29,24 +39,29 @@ final class RowWriter {
   }
 
   void resetShard(ShardId shard) {
-    output.getShard(shard).reset();
+    getFlushedShard(shard).reset();
   }
 
   void deleteRecordsBelow(ShardId shard, long offset) {
-    output.getShard(shard).deleteRecordsBelow(offset);
+    getFlushedShard(shard).deleteRecordsBelow(offset);
   }
 
   void setWatermark(ShardId shard, long position) {
-    output.getShard(shard).setWatermark(Watermark.of(position));
+    getFlushedShard(shard).setWatermark(Watermark.of(position));
   }
 
   /** Takes any change but a truncation. */
   void writeChange(ShardId shard, long offset, Change change) {
-    if (change.kind == Change.Kind.DELETE) {
-      output.getShard(shard).deleteRecord(hashKey(change));
-    } else {
-      putRecord(shard, offset, change, hashDocument(change.document));
-    }
+    hashChange(offset, change).addTo(output.getShard(shard));
+  }
+
+  /** Returns once the batch has every change that was written. */
+  void flushChanges() {}
+
+  final HashedRow hashChange(long offset, Change change) {
+    boolean isDelete = change.kind == Change.Kind.DELETE;
+    return new HashedRow(
+        hashKey(change), offset, isDelete ? 0 : hashDocument(change.document), isDelete);
   }
 
   /**
@@ -60,11 +75,12 @@ final class RowWriter {
       ShardId shard, long offset, Change corrected, byte @Nullable [] storedDocument) {
     boolean isComparable =
         storedDocument != null && hashDocument(storedDocument) != hashDocument(corrected.document);
-    putRecord(
-        shard,
-        offset,
-        corrected,
-        hashDocument(storedDocument != null && isComparable ? storedDocument : DAMAGED_DOCUMENT));
+    getFlushedShard(shard)
+        .putRecord(
+            hashKey(corrected),
+            offset,
+            hashDocument(
+                storedDocument != null && isComparable ? storedDocument : DAMAGED_DOCUMENT));
   }
 
   /** Hashes each field of a stored document; see {@code RecordLookup}. */
@@ -74,8 +90,9 @@ final class RowWriter {
         .hashFields(document, 0, document.length);
   }
 
-  private void putRecord(ShardId shard, long offset, Change change, long rowHash) {
-    output.getShard(shard).putRecord(hashKey(change), offset, rowHash);
+  private CopyBatch.Shard getFlushedShard(ShardId shard) {
+    flushChanges();
+    return output.getShard(shard);
   }
 
   private KeyId hashKey(Change change) {

@@ -1,5 +1,6 @@
 package dev.catchup.connector.kafka.log;
 
+import com.google.common.base.Throwables;
 import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -11,11 +12,15 @@ import java.util.concurrent.Future;
 final class Workers {
   private Workers() {}
 
+  /** Its threads start with the first tasks. */
+  static ExecutorService createPool(String threadName, int threadCount) {
+    return Executors.newFixedThreadPool(
+        Math.max(1, threadCount), Thread.ofPlatform().name(threadName).daemon().factory());
+  }
+
   static void runTasks(String threadName, List<? extends Runnable> tasks)
       throws InterruptedIOException {
-    try (ExecutorService executor =
-        Executors.newThreadPerTaskExecutor(
-            Thread.ofPlatform().name(threadName).daemon().factory())) {
+    try (ExecutorService executor = createPool(threadName, tasks.size())) {
       for (Future<Object> task :
           executor.invokeAll(tasks.stream().map(Executors::callable).toList())) {
         task.get();
@@ -24,7 +29,7 @@ final class Workers {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for " + threadName);
     } catch (ExecutionException e) {
-      if (e.getCause() instanceof Error error) {
+      if (Throwables.getRootCause(e) instanceof Error error) {
         throw error;
       }
       throw new IllegalStateException(threadName + " failed: " + e.getCause(), e);

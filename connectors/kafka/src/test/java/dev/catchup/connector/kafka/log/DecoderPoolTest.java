@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.contract.copy.CopyRecorder;
+import dev.catchup.connector.contract.copy.CopyRecorder.Row;
 import dev.catchup.connector.kafka.LogDirectory;
 import dev.catchup.connector.kafka.format.Change;
 import dev.catchup.projection.Hashers;
@@ -41,6 +42,12 @@ class DecoderPoolTest {
     for (int shard = 1; shard < SHARD_COUNT; shard++) {
       assertThat(actual.getRows(shard)).hasSize(RECORD_COUNT).isEqualTo(expected.getRows(shard));
     }
+  }
+
+  /** Each key is written and deleted many times, and a reset discards the first writes. */
+  @Test
+  void keepsTheOrderOfAReplicaThatSeveralThreadsHash(@TempDir Path directory) throws IOException {
+    assertThat(rewriteKeys(directory, 16)).hasSize(666).isEqualTo(rewriteKeys(directory, 1));
   }
 
   @Test
@@ -155,6 +162,30 @@ class DecoderPoolTest {
     batch.flushRows();
     assertThat(failures).containsOnlyKeys(ShardId.of(0));
     return sink;
+  }
+
+  private static List<Row> rewriteKeys(Path directory, int coreCount) throws IOException {
+    ShardId shard = ShardId.of(0);
+    BrokerLog log = (BrokerLog) new LogDirectory(directory).configureCopy();
+    CopyRecorder sink = new CopyRecorder();
+    CopyBatch batch = new CopyBatch(Set.of(shard), sink);
+    new DecoderPool(Hashers.createRowHasher(Projection.WHOLE_DOCUMENT, 1), coreCount)
+        .readReplicas(
+            List.of(new ReplicaFollower(log, shard, null)),
+            batch,
+            (_, writer, _) -> {
+              for (int offset = 0; offset < 100_000; offset++) {
+                if (offset % 50_000 == 0) {
+                  writer.resetShard(shard);
+                }
+                byte[] key = (offset / 50_000 + "-" + offset % 1000).getBytes(UTF_8);
+                byte[] document = createDocument("title " + offset).getBytes(UTF_8);
+                writer.writeChange(
+                    shard, offset, Change.createChange(key, offset % 3 == 0 ? null : document));
+              }
+            });
+    batch.flushRows();
+    return sink.getRows(0);
   }
 
   private static void writeRecords(ReplicaFollower replica, RowWriter writer) throws IOException {

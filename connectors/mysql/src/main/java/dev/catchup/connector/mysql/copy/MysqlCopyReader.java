@@ -14,6 +14,7 @@ import dev.catchup.connector.mysql.table.TableName;
 import dev.catchup.connector.mysql.table.TableSchema;
 import dev.catchup.connector.support.file.IndexRotation;
 import dev.catchup.connector.support.pacing.Polling;
+import dev.catchup.connector.support.value.OversizedRows;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowFields;
 import dev.catchup.spi.RowHasher;
@@ -77,7 +78,8 @@ final class MysqlCopyReader
   }
 
   /** How the delivered rows of a shard were hashed. */
-  private record Form(ColumnComparison columns, RowHasher.JsonRowHasher hasher) {}
+  private record Form(
+      ColumnComparison columns, RowHasher.JsonRowHasher hasher, OversizedRows oversizedRows) {}
 
   private final MysqlCopy copy;
   private final RowHasher hasher;
@@ -282,6 +284,8 @@ final class MysqlCopyReader
       boolean isAtEnd = follower.readToEnd(sink, READ_TIMEOUT);
       for (FollowedTable table : follower.getTables()) {
         CopyBatch.Shard shard = batch.getShard(table.getShard());
+        Optional.ofNullable(formsByShard.get(table.getShard()))
+            .ifPresent(form -> form.oversizedRows().addCondition(shard));
         ShardProblem problem = findProblem(table).orElse(watermarkProblem);
         if (problem != null) {
           shard.setProblem(problem);
@@ -330,7 +334,8 @@ final class MysqlCopyReader
         columns,
         hasher
             .withIgnoredMembers(columns.ignoredNames())
-            .createJsonRowHasher(copy.positionColumn(), new BitSet()));
+            .createJsonRowHasher(copy.positionColumn(), new BitSet()),
+        new OversizedRows());
   }
 
   private final class BatchSink implements RowSink {
@@ -365,11 +370,13 @@ final class MysqlCopyReader
       KeyId keyId = hasher.hashKey(key, 0, key.length);
       if (storedDocument == null) {
         shard.deleteRecord(keyId);
+        form.oversizedRows().removeRow(keyId);
       } else {
         byte[] document = form.columns().form().convertDocument(storedDocument);
         RowHasher.JsonRow row = form.hasher().hashRow(document, 0, document.length);
         shard.putRecord(keyId, row.position(), row.hash());
         shard.setLastRowCells(row.cells());
+        form.oversizedRows().putRow(keyId, keyId, storedDocument);
       }
     }
   }

@@ -1,6 +1,5 @@
 package dev.catchup.connector.mysql.copy;
 
-import dev.catchup.spi.OversizedValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
@@ -12,6 +11,7 @@ import dev.catchup.connector.support.value.NumberForm;
 import dev.catchup.connector.support.value.ValueConversion;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.FieldType;
+import dev.catchup.spi.OversizedValue;
 import dev.catchup.spi.SourceSchema;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -36,7 +36,9 @@ record SourceForm(Map<String, Member> membersByColumn, List<KeyColumn> keyColumn
   record Member(String name, ValueConversion conversion) {
     /** Text that is no JSON stays a string, and so differs from the source's value. */
     String convertJson(String json) {
-      if (conversion.equals(ValueConversion.IDENTITY) || json.equals("null") || json.equals(OversizedValue.MARKER)) {
+      if (conversion.equals(ValueConversion.IDENTITY)
+          || json.equals("null")
+          || json.equals(OversizedValue.MARKER)) {
         return json;
       }
       String text = JsonText.readScalar(json);

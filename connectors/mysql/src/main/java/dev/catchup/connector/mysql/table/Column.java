@@ -1,10 +1,10 @@
 package dev.catchup.connector.mysql.table;
 
-import dev.catchup.spi.OversizedValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.connector.mysql.server.Session;
 import dev.catchup.connector.support.value.CanonicalFloat;
+import dev.catchup.spi.OversizedValue;
 import dev.catchup.spi.SourceSchema.Equality;
 import java.math.BigDecimal;
 import java.nio.charset.Charset;
@@ -140,7 +140,9 @@ public record Column(
     return CanonicalFloat.formatFloat(value == 0 ? 0 : value, kind == Kind.FLOAT);
   }
 
-  /** Returns whether a string or a blob alone exceeds the limit of a row, so it need not be decoded. */
+  /**
+   * Returns whether a string or a blob alone exceeds the limit of a row, so it need not be decoded.
+   */
   public boolean isOversized(long byteCount) {
     return (kind == Kind.BINARY || kind == Kind.TEXT)
         && byteCount * (kind == Kind.BINARY ? 2 : 1) > OversizedValue.MAX_ROW_BYTE_COUNT;

@@ -1,16 +1,16 @@
 package dev.catchup.connector.mysql.table;
 
-import com.google.common.base.Strings;
-import dev.catchup.connector.support.value.OversizedRows;
-import dev.catchup.spi.OversizedValue;
-import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import dev.catchup.connector.mysql.server.Session;
 import dev.catchup.connector.support.key.CompositeKeys;
+import dev.catchup.connector.support.value.OversizedRows;
+import dev.catchup.spi.OversizedValue;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -90,7 +90,10 @@ public record TableSchema(
     BitSet oversizedIndexes =
         OversizedRows.selectValues(
             values.length,
-            index -> columns.get(index).isComputedOnRead() ? 0 : Strings.nullToEmpty(values[index]).length());
+            index ->
+                columns.get(index).isComputedOnRead()
+                    ? 0
+                    : Strings.nullToEmpty(values[index]).length());
     oversizedIndexes.or(undecodedIndexes);
     JsonStringEncoder encoder = JsonStringEncoder.getInstance();
     StringBuilder json = new StringBuilder(256).append('{');

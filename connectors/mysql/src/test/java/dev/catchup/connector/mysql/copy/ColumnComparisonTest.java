@@ -1,6 +1,5 @@
 package dev.catchup.connector.mysql.copy;
 
-import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import dev.catchup.spi.Field;
 import dev.catchup.spi.FieldType;
 import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.ViewDefinition;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

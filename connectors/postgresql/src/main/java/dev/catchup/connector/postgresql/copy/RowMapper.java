@@ -1,6 +1,5 @@
 package dev.catchup.connector.postgresql.copy;
 
-import dev.catchup.connector.support.value.OversizedRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
@@ -14,6 +13,7 @@ import dev.catchup.connector.postgresql.table.StoredRow;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.connector.support.key.RecordLayout;
 import dev.catchup.connector.support.key.RecordLayout.Identity;
+import dev.catchup.connector.support.value.OversizedRows;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowFields;

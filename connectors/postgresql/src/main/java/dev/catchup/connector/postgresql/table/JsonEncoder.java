@@ -1,9 +1,9 @@
 package dev.catchup.connector.postgresql.table;
 
-import dev.catchup.connector.support.value.OversizedRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.connector.support.value.MalformedText;
+import dev.catchup.connector.support.value.OversizedRows;
 import dev.catchup.connector.support.value.TypeFamily;
 import dev.catchup.connector.support.value.ValueConversion;
 import dev.catchup.spi.JsonNull;

@@ -1,20 +1,18 @@
 package dev.catchup.connector.postgresql.table;
 
-import dev.catchup.connector.support.value.OversizedRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.connector.support.key.CompositeKeys;
+import dev.catchup.connector.support.value.OversizedRows;
 import dev.catchup.spi.OversizedValue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The UTF-8 text form of each column of a {@link TableSchema}; null stands for SQL NULL. */
