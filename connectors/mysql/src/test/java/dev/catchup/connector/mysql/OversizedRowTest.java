@@ -1,8 +1,8 @@
 package dev.catchup.connector.mysql;
 
-import dev.catchup.connector.mysql.server.Session;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.connector.mysql.server.Session;
 import dev.catchup.spi.OversizedValue;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -19,8 +19,8 @@ class OversizedRowTest extends SourceTestBase {
             "1", formatDocument(1, OversizedValue.MARKER, "null"),
             "2", formatDocument(2, "\"\\\\x78\"", OversizedValue.MARKER));
     try (Session writer = server.openSession()) {
-      writer.queryRows("INSERT INTO t VALUES (1, REPEAT('x', 65 << 20), NULL, 'kept')");
-      writer.queryRows("INSERT INTO t VALUES (2, 'x', REPEAT('x', (64 << 20) - 1), 'kept')");
+      writer.queryRows("INSERT INTO app.t VALUES (1, REPEAT('x', 65 << 20), NULL, 'kept')");
+      writer.queryRows("INSERT INTO app.t VALUES (2, 'x', REPEAT('x', (64 << 20) - 1), 'kept')");
 
       assertThat(expected.equals(readRecords())).as("from the binlog").isTrue();
       assertThat(expected.equals(scanRecords())).as("from a scan").isTrue();

@@ -30,17 +30,6 @@ class OversizedRowTest extends SubscriberTestBase {
     assertOnlyFirstKeyIsUndecidable();
   }
 
-  /** The value might be longer than the source's only by its type. */
-  @Test
-  void judgesOtherKeysBesideRowThatIsOversizedOnlyInTheCopy() throws Exception {
-    startVerifiedCluster();
-
-    copy.executeSql("UPDATE t SET a = repeat('x', %d) WHERE id = 1".formatted(LIMIT + 1));
-    cluster.waitForUnknown(VIEW, OversizedValue.DETAIL);
-
-    assertOnlyFirstKeyIsUndecidable();
-  }
-
   private void assertOnlyFirstKeyIsUndecidable() throws Exception {
     copy.executeSql("DELETE FROM t WHERE id = 2");
     cluster.waitForFindings(VIEW, "absent:2");

@@ -244,6 +244,7 @@ final class QueriedTable {
               present.mapper().getRowHasher(id.number()))
           .or(present.mapper()::findMismatch)
           .ifPresent(detail -> shard.setProblem(ShardProblem.misconfigured(detail)));
+      present.mapper().getOversizedRows().addCondition(shard);
     }
   }
 }
