@@ -242,7 +242,7 @@ public final class AuditSession {
           long capacity = deviationLimit.reserveCapacity(usedCount, answer.recordBudget(), limit);
           long recordBudget =
               Math.min(capacity + Narrowing.SWEEP_RECORD_COUNT, answer.recordBudget());
-          continueRound(task, current, recordBudget, capacity <= 0);
+          continueRound(task, current, narrowing.limitBudget(recordBudget), capacity <= 0);
         });
     return task;
   }

@@ -295,12 +295,11 @@ final class CopyModel {
     return verified;
   }
 
-  /** Adds the records of this model to {@code summary}. */
-  void scanRanges(RoundTask task, RangeSummary summary) {
+  /** Adds the records of this model to {@code summary}; {@code listed} has its deviations there. */
+  void scanRanges(RoundTask task, RangeSummary summary, List<Deviation> listed) {
     scanSource(task, summary.getRanges(), summary);
     RecordVisitor visitor = adaptVisitor(summary);
-    task.addLoop(deviations.getActive(), deviation -> deviation.visitDifference(visitor));
-    task.addLoop(() -> deviations.streamParked().iterator(), key -> key.visitDifference(visitor));
+    task.addFixedLoop(listed, deviation -> deviation.visitDifference(visitor));
     task.addAction(
         () ->
             offloadedKeys.forEachKey(

@@ -11,12 +11,14 @@ import dev.catchup.core.index.KeyRange;
 import dev.catchup.core.round.CopyMessage.Answer;
 import dev.catchup.core.round.KeyReport.Overflow;
 import dev.catchup.core.round.SourceMessage.Query;
+import dev.catchup.core.round.TableRequest;
 import dev.catchup.spi.KeyId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,10 @@ final class Narrowing {
   /** In ascending order. */
   private final Deque<Mismatch> pendingMismatches = new ArrayDeque<>();
 
+  /** Those that the descent may reach. It adds others only in the ranges that it has passed. */
+  private final List<Deviation> remainingDeviations = new ArrayList<>();
+
+  private boolean mayHaveUnstatedKey = true;
   private Remainder remainder;
   private PositionFilter filter = PositionFilter.NONE;
   private Query query = Query.createForRoot(List.of());
@@ -71,6 +77,11 @@ final class Narrowing {
     this.model = model;
     remainder = model.remainder;
     model.remainder = Remainder.NONE;
+  }
+
+  /** Limits {@code recordBudget}, since a reply adds no more keys, and a longer round is stale. */
+  long limitBudget(long recordBudget) {
+    return Math.min(recordBudget, TableRequest.MAX_KEY_COUNT - correctionCount);
   }
 
   /** Returns the number of keys for which the model was wrong. */
@@ -114,16 +125,7 @@ final class Narrowing {
         remainingBudget -= Math.max(BUCKET_COUNT, mismatch.differenceCount());
       }
     }
-    // If the round ends before the roots match, the copy agent discards the states of wrong
-    // guesses.
-    List<KeyId> keys =
-        model
-            .getDeviations()
-            .streamAll()
-            .filter(deviation -> !deviation.isStated)
-            .limit(MAX_QUERIED_KEY_COUNT)
-            .map(deviation -> deviation.key)
-            .toList();
+    List<KeyId> keys = listUnstatedKeys();
     query =
         splitRanges.isEmpty() && listedRanges.isEmpty()
             ? Query.createForRoot(keys)
@@ -139,10 +141,48 @@ final class Narrowing {
     }
     RangeSummary summary = query.createSummary();
     if (!query.isRoot()) {
-      model.scanRanges(task, summary);
+      model.scanRanges(task, summary, remainingDeviations);
     }
     applyRecords(task, answer.records(), summary.getRecords());
-    task.addAction(() -> compareDigests(answer, summary));
+    task.addAction(
+        () -> {
+          compareDigests(answer, summary);
+          if (query.isRoot() && !pendingMismatches.isEmpty()) {
+            collectDeviations(task);
+          }
+        });
+  }
+
+  /**
+   * If the round ends before the roots match, the copy agent discards the states of wrong guesses.
+   */
+  private List<KeyId> listUnstatedKeys() {
+    if (!mayHaveUnstatedKey) {
+      return List.of();
+    }
+    List<KeyId> keys =
+        model
+            .getDeviations()
+            .streamAll()
+            .filter(deviation -> !deviation.isStated)
+            .limit(MAX_QUERIED_KEY_COUNT)
+            .map(deviation -> deviation.key)
+            .toList();
+    mayHaveUnstatedKey = keys.size() == MAX_QUERIED_KEY_COUNT;
+    return keys;
+  }
+
+  private void collectDeviations(RoundTask task) {
+    remainingDeviations.clear();
+    long firstKeyHigh = pendingMismatches.element().range().prefix();
+    Consumer<Deviation> collector =
+        deviation -> {
+          if (Long.compareUnsigned(deviation.key.high(), firstKeyHigh) >= 0) {
+            remainingDeviations.add(deviation);
+          }
+        };
+    task.addLoop(model.getDeviations().getActive(), collector);
+    task.addLoop(() -> model.getDeviations().streamParked().iterator(), collector);
   }
 
   private void compareDigests(Answer answer, RangeSummary summary) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ages a sample of the keys beyond the key limit, by the rule of all other keys. Entries in flight
- * exceed the limit too, so an overflow is a finding only once one of these keys has timed out.
+ * exceed the limit too, so an overflow is a finding only once one of these keys has timed out, or
+ * is confirmed under a contiguous watermark.
  */
 final class OverflowSample {
   private TrackedKeyStore rows = new TrackedKeyStore();
@@ -41,14 +42,14 @@ final class OverflowSample {
   }
 
   /**
-   * Replaces the sample by that of a round, and returns whether one of its keys has timed out.
+   * Replaces the sample by that of a round, and returns whether the overflow is a finding.
    *
    * @param newFacts of a key that was not in the last sample
    */
   boolean advanceGaps(
       List<KeyState> states, Predicate<KeyState> isHeld, KeyFacts newFacts, GapRule rule) {
     TrackedKeyStore advanced = new TrackedKeyStore();
-    boolean hasTimedOut = false;
+    boolean isFinding = false;
     boolean isFull = states.size() >= GapLimits.OVERFLOW_SAMPLE_SIZE;
     for (KeyState state : states) {
       TrackedKey row = findRow(state.getKey());
@@ -61,7 +62,10 @@ final class OverflowSample {
           continue;
         }
         boolean isConfirmed = gap != null && gap.stage() == Stage.CONFIRMED;
-        hasTimedOut |= gap != null && isConfirmed && rule.hasTimedOut(gap);
+        isFinding |=
+            gap != null
+                && isConfirmed
+                && (rule.claim() == WatermarkClaim.CONTIGUOUS || rule.hasTimedOut(gap));
         row = new TrackedKey(state, true, gap, facts).withGapStage(Stage.OPEN);
       }
       if (row != null) {
@@ -69,7 +73,7 @@ final class OverflowSample {
       }
     }
     rows = advanced;
-    return hasTimedOut;
+    return isFinding;
   }
 
   /** A key that has moved forward, or that compaction excuses, would never leave the sample. */

@@ -35,13 +35,14 @@ public final class BenchCommand implements Callable<Integer> {
     HISTORY,
     FLEET,
     FAN_OUT,
+    LARGE_LOSS,
     GROWTH
   }
 
   @Parameters(
       paramLabel = "NAME",
       description =
-          "index, projection, traffic, ingest, source, write-cost, copy, lucene, monitor, findings, fleet, fan-out or growth, which runs"
+          "index, projection, traffic, ingest, source, write-cost, copy, lucene, monitor, findings, fleet, fan-out, large-loss or growth, which runs"
               + " 'ingest' and 'copy' with a tenth of the records and with all.")
   List<Name> names = List.of(Name.values());
 
@@ -56,7 +57,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--records-per-shard",
       description =
-          "The records per shard in 'index', 'ingest', 'source' and 'copy', and in all in 'lucene' and 'write-cost'; half as many in 'fan-out'.")
+          "The records per shard in 'index', 'ingest', 'source' and 'copy', and in all in 'lucene', 'write-cost' and 'large-loss'; half as many in 'fan-out'.")
   int recordsPerShard = 2_000_000;
 
   @Mixin CopyHostOptions copyOptions = new CopyHostOptions();
@@ -126,6 +127,7 @@ public final class BenchCommand implements Callable<Integer> {
         case HISTORY -> MonitorBenchmark.runHistoryBenchmark(monitorOptions, duration, directory);
         case FLEET -> FleetBenchmark.runBenchmark(fleet, duration, changesFleet, directory);
         case FAN_OUT -> FanOutBenchmark.runBenchmark(recordsPerShard / 2);
+        case LARGE_LOSS -> LargeLossBenchmark.runBenchmark(recordsPerShard);
         case GROWTH -> measureGrowth();
       }
     } finally {
