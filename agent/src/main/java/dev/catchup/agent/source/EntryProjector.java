@@ -7,6 +7,7 @@ import dev.catchup.projection.JoinColumn;
 import dev.catchup.projection.Projection;
 import dev.catchup.projection.RowSink;
 import dev.catchup.spi.KeyId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ final class EntryProjector implements RowSink {
   private final long[] fingerprints;
   private final boolean[] hasTtl;
   private final Map<Integer, String> reasons = new HashMap<>();
+  private final List<Integer> exceededProjections = new ArrayList<>();
 
   EntryProjector(List<Projection> projections, long seed) {
     this(projections, List.of(), seed);
@@ -44,6 +46,7 @@ final class EntryProjector implements RowSink {
       long position, byte[] key, byte @Nullable [] document, long commitTimeMillis) {
     Arrays.fill(fingerprints, Fingerprints.ABSENT);
     reasons.clear();
+    exceededProjections.clear();
     if (document != null) {
       projector.projectDocument(document, this);
     }
@@ -52,6 +55,7 @@ final class EntryProjector implements RowSink {
 
   /** Creates an entry that is undecodable in every projection. */
   ProjectedEntry rejectEntry(long position, byte[] key, String reason, long commitTimeMillis) {
+    exceededProjections.clear();
     for (int projection = 0; projection < fingerprints.length; projection++) {
       rejectDocument(projection, reason);
     }
@@ -69,6 +73,9 @@ final class EntryProjector implements RowSink {
     } else if (fingerprints[projectionIndex] != Fingerprints.UNDECODABLE) {
       fingerprints[projectionIndex] +=
           Fingerprints.computeRowTerm(rowHash, hasTtl[projectionIndex]);
+      if (Fingerprints.countRows(fingerprints[projectionIndex], hasTtl[projectionIndex]) == 0) {
+        exceededProjections.add(projectionIndex);
+      }
     }
   }
 
@@ -86,6 +93,9 @@ final class EntryProjector implements RowSink {
         key,
         isDelete ? null : fingerprints.clone(),
         commitTimeMillis,
-        Map.copyOf(reasons));
+        Map.copyOf(reasons),
+        exceededProjections.isEmpty() ? List.of() : List.copyOf(exceededProjections),
+        ProjectedEntry.NO_ORDER,
+        false);
   }
 }

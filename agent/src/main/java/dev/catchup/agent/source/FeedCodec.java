@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.CommitOrder;
+import dev.catchup.core.source.RowCountLimit;
 import dev.catchup.core.source.SharedKeyIndex;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.protocol.v1.FeedEntries;
@@ -72,6 +73,11 @@ final class FeedCodec {
         }
       }
     }
+    for (int index = 0; index < projections.length && entryCount > 0; index++) {
+      if (new RowCountLimit(state).isExceeded(projections[index])) {
+        message.addExceededProjections(index);
+      }
+    }
     return message
         .setIsDelete(unsafeWrap(isDelete))
         .setKeyUpdates(unsafeWrap(keyUpdates.toByteArray()))
@@ -124,6 +130,7 @@ final class FeedCodec {
               fingerprints,
               timeMillis - message.getAgeMillis(entry),
               reasonsByProjection,
+              message.getExceededProjectionsList(),
               message.getCommitOrdersCount() == 0
                   ? ProjectedEntry.NO_ORDER
                   : orderMarker.applyAsLong(message.getCommitOrders(entry)),

@@ -1,11 +1,13 @@
 package dev.catchup.agent.source;
 
 import dev.catchup.core.source.CommitOrder;
+import dev.catchup.core.source.RowCountLimit;
 import dev.catchup.core.source.SharedKeyIndex;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceShardCodec.ClockReading;
 import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprints one per projection, or null for a delete
  * @param peerOrder the {@link CommitOrder} that a peer gave the entry, or {@link #NO_ORDER}
  * @param reasonsByProjection why a fingerprint is undecodable
+ * @param exceededProjections those whose {@link RowCountLimit} the shard has exceeded
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record ProjectedEntry(
@@ -26,6 +29,7 @@ record ProjectedEntry(
     long @Nullable [] fingerprints,
     long commitTimeMillis,
     Map<Integer, String> reasonsByProjection,
+    List<Integer> exceededProjections,
     long peerOrder,
     boolean isKeyUpdate) {
   static final long NO_ORDER = -1;
@@ -44,6 +48,7 @@ record ProjectedEntry(
         fingerprints,
         commitTimeMillis,
         reasonsByProjection,
+        List.of(),
         NO_ORDER,
         false);
   }
@@ -56,6 +61,7 @@ record ProjectedEntry(
         fingerprints,
         commitTimeMillis,
         reasonsByProjection,
+        exceededProjections,
         peerOrder,
         true);
   }
@@ -75,6 +81,9 @@ record ProjectedEntry(
     }
     reasonsByProjection.forEach(
         (projection, reason) -> shard.addUndecodableReason(key, projection, reason));
+    if (!exceededProjections.isEmpty()) {
+      exceededProjections.forEach(new RowCountLimit(shard)::markExceeded);
+    }
     if (hasOrders) {
       new SharedKeyIndex(shard)
           .setOrder(key, position, peerOrder == NO_ORDER ? computeOrder(last, now) : peerOrder);

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Why the most recent undecodable versions of a shard could not be decoded. */
 final class UndecodableReasons {
@@ -21,6 +23,9 @@ final class UndecodableReasons {
 
   /** Marks a saved element of {@code formerProjectionIds} in the same way. */
   private static final KeyId FORMER_PROJECTION_KEY = new KeyId(0, 1);
+
+  /** Marks a saved element of {@code exceededProjectionIds}. */
+  private static final KeyId EXCEEDED_PROJECTION_KEY = new KeyId(0, 2);
 
   private static final int MAX_RETIRED_PROJECTION_COUNT = 16;
   private static final int MAX_REASON_COUNT = 256;
@@ -36,6 +41,17 @@ final class UndecodableReasons {
 
   /** The projections that the shard had before its latest changes, oldest first. */
   private final SequencedSet<Long> formerProjectionIds = new LinkedHashSet<>();
+
+  /** See {@link RowCountLimit}. */
+  private final Set<Long> exceededProjectionIds = new TreeSet<>();
+
+  void markRowCountExceeded(long projectionId) {
+    exceededProjectionIds.add(projectionId);
+  }
+
+  boolean isRowCountExceeded(long projectionId) {
+    return exceededProjectionIds.contains(projectionId);
+  }
 
   boolean hasFormerProjection(long projectionId) {
     return formerProjectionIds.contains(projectionId);
@@ -55,6 +71,7 @@ final class UndecodableReasons {
       formerProjectionIds.removeFirst();
     }
     trimmedPositions.keySet().removeIf(id -> !newIds.contains(id) && !hasFormerProjection(id));
+    exceededProjectionIds.retainAll(newIds);
   }
 
   void addReason(KeyId key, long projectionId, String reason) {
@@ -67,6 +84,7 @@ final class UndecodableReasons {
   }
 
   void addReasons(UndecodableReasons other) {
+    exceededProjectionIds.addAll(other.exceededProjectionIds);
     other.reasons.forEach(
         (subject, reason) -> addReason(subject.key(), subject.projectionId(), reason));
   }
@@ -84,6 +102,7 @@ final class UndecodableReasons {
           }
         });
     formerProjectionIds.forEach(id -> saved.put(new Subject(FORMER_PROJECTION_KEY, id), ""));
+    exceededProjectionIds.forEach(id -> saved.put(new Subject(EXCEEDED_PROJECTION_KEY, id), ""));
     output.writeLong(saved.size());
     for (Map.Entry<Subject, String> entry : saved.entrySet()) {
       output.writeLong(entry.getKey().key().high());
@@ -100,6 +119,9 @@ final class UndecodableReasons {
         setTrimmedPosition(input.readLong(), parsePosition(input.readUTF()));
       } else if (key.equals(FORMER_PROJECTION_KEY)) {
         formerProjectionIds.addLast(input.readLong());
+        var _ = input.readUTF();
+      } else if (key.equals(EXCEEDED_PROJECTION_KEY)) {
+        markRowCountExceeded(input.readLong());
         var _ = input.readUTF();
       } else {
         addReason(key, input.readLong(), input.readUTF());

@@ -176,6 +176,18 @@ class ContinuousShardTest {
   }
 
   @Test
+  void keepsExceededRowCountThroughRestart() throws IOException {
+    SourceShard shard = new RandomLog(1, HEAD).readShard(OLD_IDS, HEAD);
+    new RowCountLimit(shard).markExceeded(0);
+    SourceShardCodec.writeShard(output, shard, createPoint(HEAD), -1, NOW);
+
+    RowCountLimit restored = new RowCountLimit(readShard(bytes, NEW_IDS, createPool(1000)));
+
+    assertThat(restored.isExceeded(1)).isTrue();
+    assertThat(restored.isExceeded(0)).isFalse();
+  }
+
+  @Test
   void keepsPositionsOfUnchangedKeysThroughInterruptedSnapshotAndRestart() throws IOException {
     RandomLog log = new RandomLog(1, HEAD);
     SourceShard interrupted = new SourceShard("history", 0, OLD_IDS, createPool(1000));
