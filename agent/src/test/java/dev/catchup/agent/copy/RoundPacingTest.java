@@ -231,6 +231,20 @@ class RoundPacingTest extends AuditTestBase {
   }
 
   @Test
+  void addsNoDelayWhileFloodHasGapsToConfirm() {
+    addShards(1);
+    IntStream.range(2, 400).forEach(record -> skipRecord(0, record));
+    runAudit(3_000);
+    skipRecord(0, 400);
+    readAfter(3_000);
+    answerRequests();
+
+    readAfter(1_000);
+
+    assertThat(rounds.requests).hasSize(1);
+  }
+
+  @Test
   void countsNoDelayOfItsOwnAsLag() {
     addShards(1);
     source.appendEntry(0, createKey(2), 1, clock.readWallMillis());

@@ -10,6 +10,7 @@ import dev.catchup.core.round.JoinState;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.KeyState.Trait;
 import dev.catchup.core.source.ChangeHistory;
+import dev.catchup.core.source.RowCountLimit;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
@@ -43,7 +44,7 @@ record KeyEvaluator(
   /** Bounds the search for the entry before a gap, over entries that cannot be gaps. */
   private static final int MAX_IRRELEVANT_ENTRY_COUNT = 1 << 16;
 
-  /** Of those, an overwritten one costs a lookup. */
+  /** Of those, the deletes and the overwritten ones, which cost a lookup. */
   private static final int MAX_OVERWRITTEN_ENTRY_COUNT = 64;
 
   /**
@@ -368,13 +369,17 @@ record KeyEvaluator(
       return GapKind.STALE;
     }
     return !expected.isUndecodable()
+            && !new RowCountLimit(source).isExceeded(policy.projection())
             && Fingerprints.hasMoreRows(
                 key.heldFingerprint, expected.fingerprint(), expiry.hasTtl())
         ? GapKind.DUPLICATE
         : GapKind.CORRUPT;
   }
 
-  /** An entry that is overwritten, or changes nothing in the view, does not interrupt a run. */
+  /**
+   * An entry that is overwritten, or changes nothing in the view, does not interrupt a run. Nor
+   * does a delete, which a copy that has skipped the insert too seems to have applied.
+   */
   private long findPreviousPosition(SourceVersion version, long position) {
     ChangeHistory history = source.getHistory();
     int projection = policy.projection();
@@ -388,7 +393,8 @@ record KeyEvaluator(
           != history.getPreviousFingerprint(entry, projection)) {
         KeyId key = new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry));
         if (++overwrittenCount > MAX_OVERWRITTEN_ENTRY_COUNT
-            || source.getLatestVersion(key, projection).entryIndex() == entry) {
+            || (history.getFingerprint(entry, projection) != ABSENT
+                && source.getLatestVersion(key, projection).entryIndex() == entry)) {
           break;
         }
       }

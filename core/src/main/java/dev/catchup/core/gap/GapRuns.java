@@ -33,20 +33,27 @@ final class GapRuns {
   /** Takes all new gaps while there are too many runs. */
   private final Map<GapKind, Long> sparseGroupIds = new EnumMap<>(GapKind.class);
 
+  private SkippedSpans spans = new SkippedSpans();
+
+  /** See {@link SkippedSpans#recordStates}. */
+  void recordStates(List<KeyState> states) {
+    spans.recordStates(states);
+  }
+
   Map<GapKind, Long> getSparseGroupIds() {
     return sparseGroupIds;
   }
 
   /** Adds the entry that {@code row} lacks to a run, and returns the groups of that run. */
   Map<GapKind, Long> extendRun(TrackedKey row) {
-    long position = row.state().position();
-    Map.Entry<Long, Run> earlier = runsByFromPosition.floorEntry(position);
+    SkippedSpans.Span span = spans.findSpan(row.state());
+    Map.Entry<Long, Run> earlier = runsByFromPosition.floorEntry(row.state().position());
     Run run = earlier == null ? null : earlier.getValue();
-    if (run == null || row.state().previousPosition() > run.toPosition) {
+    if (run == null || span.previousPosition() > run.toPosition) {
       run = new Run();
-      runsByFromPosition.put(position, run);
+      runsByFromPosition.put(span.fromPosition(), run);
     }
-    run.toPosition = Math.max(run.toPosition, position);
+    run.toPosition = Math.max(run.toPosition, span.toPosition());
     return run.groupIds;
   }
 
@@ -84,14 +91,16 @@ final class GapRuns {
   void clear() {
     runsByFromPosition.clear();
     sparseGroupIds.clear();
+    spans = new SkippedSpans();
   }
 
-  static int countRuns(List<TrackedKey> sortedRows) {
+  int countRuns(List<TrackedKey> sortedRows) {
     int runCount = 0;
     long toPosition = Long.MIN_VALUE;
     for (TrackedKey row : sortedRows) {
-      runCount += row.state().previousPosition() > toPosition ? 1 : 0;
-      toPosition = row.state().position();
+      SkippedSpans.Span span = spans.findSpan(row.state());
+      runCount += span.previousPosition() > toPosition ? 1 : 0;
+      toPosition = span.toPosition();
     }
     return runCount;
   }

@@ -262,6 +262,7 @@ public final class GapTable {
     }
     lastRead = read;
     lastRule = rule;
+    groups.recordStates(keys.states(), rule.claim());
     advanceGaps(rule);
     updateOverflow(keys, watermark, isHeld, createFacts(read.hasUnreadableRows()), rule);
     names.addNames(keys.names());

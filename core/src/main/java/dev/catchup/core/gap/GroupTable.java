@@ -8,6 +8,7 @@ import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.SourceTable;
+import dev.catchup.core.round.KeyState;
 import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -95,7 +96,7 @@ final class GroupTable {
     long freeCount = Math.min(groupLimit, MAX_GROUP_COUNT) - listedIds.size();
     long maxCauseGroupId = lastGroupId + freeCount / 2;
     Predicate<TrackedKey> hasSharedCause = CauseGroups.findSharedCauses(rows);
-    boolean isExact = GapRuns.countRuns(rows) <= freeCount;
+    boolean isExact = runs.countRuns(rows) <= freeCount;
     if (isExact) {
       rows.addAll(runs.listRowsOutsideRuns(store));
       rows.sort(GapRuns.BY_POSITION);
@@ -126,6 +127,11 @@ final class GroupTable {
               && (gap.validUntil() == Positions.NONE || row.facts().isInitial());
       store.putRow(row.withGap(gap.withGroupId(group.id)));
     }
+  }
+
+  /** Precedes {@link #assignGroups} with the states that the round has received. */
+  void recordStates(List<KeyState> states, WatermarkClaim claim) {
+    runs.recordStates(claim == WatermarkClaim.CONTIGUOUS ? states : List.of());
   }
 
   /** Ends the range of each group whose keys are now all known. */

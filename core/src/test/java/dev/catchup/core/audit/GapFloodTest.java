@@ -9,6 +9,7 @@ import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
+import dev.catchup.core.source.RowCountLimit;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
@@ -279,6 +280,49 @@ class GapFloodTest {
     assertThat(listConfirmed(fixture.runRounds(3)))
         .extracting(GapGroup::kind)
         .containsExactly(GapKind.CORRUPT);
+  }
+
+  @Test
+  void callsNoLostRowsDuplicatesBeyondTheRowCountLimit() {
+    AuditFixture fixture = GapConfirmationTest.createVerifiedCopy(true);
+    fixture.commitFingerprint(100, 500, 300 * Fingerprints.computeRowTerm(1));
+    new RowCountLimit(fixture.source).markExceeded(0);
+    for (int row = 0; row < 100; row++) {
+      fixture.copy.getIndex().addRow(AuditFixture.hashKey(500), 100, 1);
+    }
+    fixture.copy.setWatermark(100);
+
+    assertThat(listConfirmed(fixture.runRounds(3)))
+        .extracting(GapGroup::kind)
+        .containsExactly(GapKind.CORRUPT);
+  }
+
+  @Test
+  void coversLossBeyondKeyLimitWithoutTimeoutUnderContiguousWatermark() {
+    AuditFixture fixture = createSource(0);
+    fixture.putRecord(0, 0, 0);
+
+    assertCoveredByRange(fixture, fixture.runRounds(4), 1);
+  }
+
+  @Test
+  void groupsSkippedRunWhoseKeysAreRewrittenBetweenReads() {
+    AuditFixture fixture = GapConfirmationTest.createVerifiedCopy(true);
+    Random random = new Random(1);
+    for (int round = 0; round < 5; round++) {
+      random
+          .ints(2_000, 1_000, 11_000)
+          .forEach(
+              key ->
+                  fixture.skipWrite(
+                      key, key % 10 == 0 && random.nextBoolean() ? null : random.nextInt()));
+      random
+          .ints(200, 1_000, 11_000)
+          .forEach(key -> fixture.commitEntry(fixture.head + 1, key, random.nextInt()));
+      fixture.runRound();
+    }
+
+    assertThat(listConfirmed(fixture.runRounds(2)).size()).isOne();
   }
 
   private static void assertCoveredByRange(

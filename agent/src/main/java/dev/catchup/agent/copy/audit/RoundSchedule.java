@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class RoundSchedule {
   private static final long FLOOD_GAP_COUNT = 256;
 
-  /** A flood that has its finding is audited less often. */
+  /** A flood that has its finding is audited less often, unless a second read would extend that. */
   private static final long FLOOD_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A round ages each gap that waits for its timeout, in about a fortieth of this time. */
@@ -96,7 +96,9 @@ final class RoundSchedule {
     if (result == null || keyCount == 0) {
       return;
     }
-    if (isFlooded && result.gaps().groups().stream().anyMatch(GapGroup::isConfirmed)) {
+    if (isFlooded
+        && !shard.getTable().needsSecondRead()
+        && result.gaps().groups().stream().anyMatch(GapGroup::isConfirmed)) {
       // From the snapshot, since a slow round has already delayed the repairs that followed it.
       lastRoundNanos = read.getStartNanos() + FLOOD_DELAY_NANOS;
     } else if (hasStoredWatermark()) {
