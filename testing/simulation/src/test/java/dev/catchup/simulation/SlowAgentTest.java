@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One slow source agent costs no verdict, and general overload moves nothing. */
@@ -52,6 +53,27 @@ class SlowAgentTest {
       assertThat(countStaleSeconds(scenario, 20)).as("seed=%d", seed).isZero();
       assertThat(usedAgents).as("seed=%d", seed).containsOnly(preferred.getName());
     }
+  }
+
+  /** Each agent is silent for long enough to be left, and runs while the other is stopped. */
+  @ParameterizedTest
+  @CsvSource({"3000, 2000", "3500, 600", "4000, 1000", "8000, 300"})
+  void namesAndClosesAFindingWhileAgentsRunInTurns(long stopMillis, long runMillis) {
+    Scenario scenario = startScenario(0);
+    long periodMillis = stopMillis + runMillis;
+    for (int turn = 0; turn * periodMillis / 2 < 140_000; turn++) {
+      SourceAgentNode agent = scenario.cluster.sourceAgents.get(turn % 2);
+      scenario.world.scheduler.schedule(turn * periodMillis / 2, () -> agent.pause(stopMillis));
+    }
+    scenario.advanceSeconds(20);
+
+    scenario.deleteRecord(0);
+    scenario.advanceSeconds(60);
+    assertThat(scenario.listMissingKeys()).containsOnlyKeys(0);
+
+    scenario.repairRecord(0);
+    scenario.advanceSeconds(60);
+    assertThat(scenario.listMissingKeys()).isEmpty();
   }
 
   @Test

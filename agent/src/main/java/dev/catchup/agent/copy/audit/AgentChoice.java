@@ -2,6 +2,7 @@ package dev.catchup.agent.copy.audit;
 
 import dev.catchup.config.NodeAddress;
 import dev.catchup.core.report.Problem;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +17,11 @@ final class AgentChoice {
 
   private static final int MAX_RETURN_DELAY_DOUBLING_COUNT = 4;
 
+  /** Twice the silence after which a link fails. */
+  private static final long MIN_EXTENDED_WAIT_NANOS = Duration.ofSeconds(4).toNanos();
+
+  private static final int MAX_WAIT_DOUBLING_COUNT = 3;
+
   /** The assigned agents, followed by the former ones until an assigned one has answered. */
   private List<NodeAddress> agents;
 
@@ -26,6 +32,9 @@ final class AgentChoice {
   private long failoverNanos;
   private int failedReturnCount;
   private int refusalCount;
+
+  /** The open rounds that were left at a silent agent since the last result. */
+  private int abandonedRoundCount;
 
   /** Whether a peer has taken over from the preferred agent, and no return has followed. */
   private boolean isPreferredAgentSlow;
@@ -108,6 +117,19 @@ final class AgentChoice {
     failoverNanos = nowNanos;
   }
 
+  /**
+   * Returns whether to give up a round that has waited {@code silentNanos} at a silent agent.
+   * Starved agents that run in turns would each be left just before they answer, so the wait grows
+   * once all have been left.
+   */
+  boolean tryAbandonRound(long silentNanos) {
+    int doublingCount = Math.min(abandonedRoundCount - agents.size(), MAX_WAIT_DOUBLING_COUNT);
+    boolean isAbandoned =
+        doublingCount < 0 || silentNanos >= (MIN_EXTENDED_WAIT_NANOS << doublingCount);
+    abandonedRoundCount += isAbandoned ? 1 : 0;
+    return isAbandoned;
+  }
+
   /** Counts a refusal of the present agent; returns whether every reachable one has now refused. */
   boolean recordRefusal() {
     return ++refusalCount >= agents.size() || !hasAlternative();
@@ -118,6 +140,7 @@ final class AgentChoice {
       agents = List.copyOf(agents.subList(0, assignedCount));
     }
     refusalCount = 0;
+    abandonedRoundCount = 0;
     failedReturnCount = index == 0 ? 0 : failedReturnCount;
   }
 

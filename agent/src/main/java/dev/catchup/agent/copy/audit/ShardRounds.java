@@ -319,16 +319,17 @@ final class ShardRounds {
     if (phase instanceof Phase.Open open && nowNanos - open.contactNanos() > REPLY_TIMEOUT_NANOS) {
       failRound(new Problem(Reason.SOURCE_AGENT_UNREACHABLE, "the round failed with a timeout"));
     }
-    boolean isOpen = phase instanceof Phase.Open;
     if (agents.getLink().hasFailed()) {
       endIdleState();
       Problem outage = agents.findOutage();
       if (outage != null) {
         shard.getOutcome().recordFailure(outage);
         phase = phase.equals(WAITING) ? RETRYING : phase;
-      } else if (!(isOpen && isFlooded())) {
+      } else if (!(phase instanceof Phase.Open open)) {
+        failOver();
+      } else if (!isFlooded() && agents.tryAbandonRound(nowNanos - open.contactNanos())) {
         // A large reply delays the pings behind it, and a small answer can reveal a flood.
-        if (phase instanceof Phase.Open open && open.stepCount() > 0) {
+        if (open.stepCount() > 0) {
           schedule.markFlooded();
         }
         failOver();
