@@ -53,6 +53,24 @@ class TakeoverTest extends AuditTestBase {
   }
 
   @Test
+  void leavesStarvedAgentThatSendsNoReply() {
+    currentAgents.add(STANDBY);
+    readAfter(1_000);
+    Request first = rounds.requests.remove();
+    source.readHeads();
+    rounds.sendReply(
+        first,
+        first
+            .createReply(source.acceptMessage(0, first.decodeMessage()))
+            .setDelay(ROUND_DELAY_STARVED));
+    readAfter(1_000);
+    rounds.requests.remove();
+
+    assertThat(runAgents(2_900)).isZero();
+    assertThat(runAgents(600)).isOne();
+  }
+
+  @Test
   void staysWhilePeerIsNotCurrentAndProbesOnceASecondAtMost() {
     delaysByAgent = Map.of(PREFERRED, ROUND_DELAY_READER);
 

@@ -25,6 +25,7 @@ final class StoreLink {
   private final List<Long> releasedIds = new ArrayList<>();
   private LinkEvent.Status status = new LinkEvent.Connecting();
   private long originNanos;
+  private boolean isStarved;
 
   StoreLink(NodeAddress agent) {
     this.agent = agent;
@@ -54,6 +55,15 @@ final class StoreLink {
   /** Returns the latest time on this clock that {@code streamMillis} of a reply may stand for. */
   long convertTime(long streamMillis) {
     return originNanos + TimeUnit.MILLISECONDS.toNanos(streamMillis);
+  }
+
+  void setStarved(boolean newIsStarved) {
+    isStarved = newIsStarved;
+  }
+
+  /** Returns whether the agent lacked CPU time at its last reply, to any view-shard. */
+  boolean isStarved() {
+    return isStarved;
   }
 
   boolean isConnected() {

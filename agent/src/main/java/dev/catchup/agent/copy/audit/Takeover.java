@@ -49,6 +49,7 @@ final class Takeover {
 
   /** Takes a reply of the present agent. Only the first of a round has waited for a head. */
   void recordReply(RoundReply reply, Phase.Open open, long receivedNanos) {
+    open.round().link().setStarved(reply.getDelay() == RoundDelay.ROUND_DELAY_STARVED);
     boolean isLate =
         reply.getDelay() != RoundDelay.ROUND_DELAY_NONE
             && receivedNanos - open.sentNanos() >= LATE_ROUND_NANOS;
@@ -78,6 +79,14 @@ final class Takeover {
 
   /** Returns the agent to move to now, or null. Sends a probe if one is due. */
   @Nullable NodeAddress selectAgent(Phase phase, boolean isFlooded, long nowNanos) {
+    if (phase instanceof Phase.Open open
+        && nowNanos - open.sentNanos() >= 2 * LATE_ROUND_NANOS
+        && open.round().link().isStarved()) {
+      // The request may not even have reached its loop, which would send an interim reply.
+      delay = RoundDelay.ROUND_DELAY_STARVED;
+      delayNanos = nowNanos;
+      isDelayInterim = true;
+    }
     boolean isDelayed =
         delay != RoundDelay.ROUND_DELAY_NONE && nowNanos - delayNanos < DELAY_TIMEOUT_NANOS;
     // A new session would list a flood again.
