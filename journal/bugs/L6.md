@@ -12,3 +12,6 @@ Listed by a model-run review of 04327ffc.
 - **Promise:** P2
 - **State:** Open
 - **Evidence:** `journal/final-check-independent.md` (7013, 7014, 6156)
+
+A later model-run reading of the gap table found no cause there: a failed round or a new session does not mark a key as written, so it costs no age. A gap's age begins with the first
+round that sees it, so 45 s follow however late that is. The starved runs were not repeated after [the work on floods](../flood-cost.md), and their records have no stages.

@@ -12,3 +12,5 @@ Listed by a model-run review of 04327ffc.
 - **Promise:** P2
 - **State:** Lead
 - **Evidence:** `journal/unconfirmed-leads.md`
+
+Not reproduced. The scenario has 8 shards and no flood, so [the work on floods](../flood-cost.md) does not explain it.
