@@ -9,3 +9,5 @@ Found by a model-run test of the [lookup before a finding](../source-verificatio
 On MySQL, the update time of a table without logged writes usually starts the re-read first ([L18](L18.md)).
 
 **Possible fix.** The copy agent names such keys only after the confirmation. It would have to name a sample before, and send the names with the next round.
+
+That was not built. A name takes a scan of the copy's keys (`KeyNamer`), so each true `unexpected` finding would wait for it, instead of a second read. Without that delay, the readers would have to keep the keys of their latest writes.

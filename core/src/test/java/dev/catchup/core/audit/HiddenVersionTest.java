@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The history lacks versions of a key that has a gap, in a copy without positions. */
 class HiddenVersionTest {
@@ -54,11 +55,21 @@ class HiddenVersionTest {
 
   @Test
   void neverConfirmsAKeyWhoseWorkerTrailsBehindTheHistory() {
+    assertTrailingKeyIsNotConfirmed(3);
+  }
+
+  @Test
+  @ExpectedToFail(value = "L30", withExceptions = AssertionError.class)
+  void neverConfirmsARarelyWrittenKeyWhoseWorkerTrailsBehindTheHistory() {
+    assertTrailingKeyIsNotConfirmed(25);
+  }
+
+  private void assertTrailingKeyIsNotConfirmed(int writeInterval) {
     for (int round = 0; round < 200; round++) {
       int position = Math.toIntExact(fixture.head + 1);
       fixture.skipWrite(KEY, position);
       fixture.source.trimHistory(fixture.nowNanos + 1, position - 5);
-      if (position - 20 >= KEY_COUNT && round % 3 == 0) {
+      if (position - 20 >= KEY_COUNT && round % writeInterval == 0) {
         fixture.putRecord(KEY, Positions.NONE, position - 20);
       }
 

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Topics whose replicas differ. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -70,6 +72,24 @@ class ReplicatedTopicTest extends ReplicatedTopicTestBase {
 
       flipBaseOffset(0, 4, 2);
       assertThat(sink.readToHead(reader, 0).entries).isEqualTo(expectedEntries);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "L27", withExceptions = AssertionError.class)
+  void findsHiddenBatchOfTrimmedLogWithoutFollower() throws Exception {
+    Map<String, String> config = new HashMap<>(UNCLEANED);
+    config.put("cleanup.policy", "compact,delete");
+    useNewTopic(List.of(0), config);
+    commitDistinctKeys();
+    getTopic().trimPartition(0, 1);
+    flipBaseOffset(0, 4, 2);
+    try (SourceReader reader = openReader(Map.of())) {
+      sink.readUntil(
+          reader, () -> sink.getShard(0).unavailableDetail != null || sink.getShard(0).head >= 0);
+      assertThat(sink.getShard(0).head).isEqualTo(Positions.NONE);
+    } finally {
+      flipBaseOffset(0, 4, 2);
     }
   }
 
