@@ -33,6 +33,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
@@ -222,13 +224,19 @@ class KafkaLogFilesTest {
   /** One flipped bit in the first record's key gives a batch with the same checksum error. */
   @Test
   void namesDamagedRecordIfItsFlipsImitateOneInAnotherKey() throws IOException {
-    logs.appendBatches(0, 0, createBatch(0, "intact", "x".repeat(1200)));
+    SimpleRecord plain = createRecord("x", "x");
+    Header[] headers = {new RecordHeader("damaged", new byte[1200])};
+    SimpleRecord damaged = new SimpleRecord(0, plain.key(), plain.value(), headers);
+    logs.appendBatches(
+        0,
+        0,
+        MemoryRecords.withRecords(0L, Compression.NONE, createRecord("intact", "a"), damaged));
     logs.setHighWatermark(0, 2);
     Path segment = logs.getSegment(0, 0);
     LogDirectory.imitateFlippedBit(
         segment, Files.readString(segment, ISO_8859_1).indexOf("intact") + 5);
 
-    List<Row> rows = List.of(createRow("intact", 0), createRow("x".repeat(1200), 1));
+    List<Row> rows = List.of(createRow("x", 1));
     assertThat(findDamagedRows(rows)).isEqualTo(rows);
   }
 
