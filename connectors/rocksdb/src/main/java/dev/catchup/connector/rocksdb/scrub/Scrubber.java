@@ -12,7 +12,9 @@ import dev.catchup.connector.rocksdb.table.TableReader;
 import dev.catchup.connector.support.file.DirectIo;
 import dev.catchup.connector.support.file.FileScan;
 import dev.catchup.connector.support.file.ScrubQueue;
+import dev.catchup.connector.support.pacing.PacingClock;
 import dev.catchup.connector.support.pacing.ReadSizer;
+import dev.catchup.connector.support.pacing.StepPacer;
 import dev.catchup.spi.copy.Scrub;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -97,8 +99,8 @@ public final class Scrubber {
 
   private final ReadSizer readSizer = new ReadSizer(FileScan.BLOCK_SIZE, FileScan.BUFFER_SIZE);
 
-  /** That of the present step. */
-  private int readSize;
+  /** Null unless the present step is paced. */
+  private @Nullable StepPacer pacer;
 
   private volatile boolean hasCompletedPass;
 
@@ -130,17 +132,17 @@ public final class Scrubber {
 
   /** Verifies whole files until {@code maxByteCount} is reached or the pass is complete. */
   public synchronized Scrub.Step scrubFiles(long maxByteCount) throws IOException {
-    readSize = FileScan.BUFFER_SIZE;
+    pacer = null;
     return runStep(maxByteCount);
   }
 
   /** Uses the smallest reads that reach {@code bytesPerSecond}; a writer's sync waits for one. */
   public synchronized Scrub.Step scrubFiles(long maxByteCount, double bytesPerSecond)
       throws IOException {
-    readSize = readSizer.getByteCount();
-    long startNanos = System.nanoTime();
+    StepPacer stepPacer = new StepPacer(bytesPerSecond, PacingClock.SYSTEM);
+    pacer = stepPacer;
     Scrub.Step step = runStep(maxByteCount);
-    readSizer.recordStep(step.readByteCount(), System.nanoTime() - startNanos, bytesPerSecond);
+    readSizer.recordStep(step.readByteCount(), stepPacer.getBusyNanos(), bytesPerSecond);
     return step;
   }
 
@@ -246,8 +248,7 @@ public final class Scrubber {
       FileScan scan =
           new FileScan(
               path, _ -> DirectIo.openChannel(diskPath), 0, Files.size(diskPath), CRC32C::new);
-      scan.setReadSize(readSize);
-      scan.readBytes(Long.MAX_VALUE);
+      readFile(scan);
       FileScan.Checksums checksums = scan.getChecksums();
       Damage known = damageByFileNumber.get(file.number());
       long intactChecksum = findIntactChecksum(file, checksums);
@@ -259,6 +260,17 @@ public final class Scrubber {
       return file.size();
     } catch (NoSuchFileException e) {
       return 0; // A compaction verified and replaced the file, or the reader reports its loss.
+    }
+  }
+
+  /** Damage that is not published yet waits for this file, which is then read at full speed. */
+  private void readFile(FileScan scan) throws IOException {
+    StepPacer stepPacer = pacer;
+    if (stepPacer == null || !unpublishedRanges.isEmpty()) {
+      scan.readBytes(Long.MAX_VALUE);
+    } else {
+      scan.setReadSize(readSizer.getByteCount());
+      scan.readBytes(Long.MAX_VALUE, bytes -> stepPacer.chargeBytes(bytes.remaining()));
     }
   }
 
