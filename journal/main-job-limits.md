@@ -10,7 +10,7 @@ All runs are model-run, with 2M initial records. [Where the time goes](where-tim
 
 ## Before the changes
 
-These are single runs of the tree of `7a34c777`; the one of `ledgerfield-failures.yaml` on one machine also logged each read of the brokers' logs. **All four failed.**
+These are single runs of the tree of `7a34c777`. The one of `ledgerfield-failures.yaml` on one machine is of `f888c47e`, and also logged each read of the brokers' logs. **All four failed.**
 
 | | Flood, one machine | Flood, separate | With failures, one machine | With failures, separate | Limit |
 |---|---|---|---|---|---|

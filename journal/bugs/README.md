@@ -340,7 +340,7 @@
 | [K30](K30.md) | B | fixed | UnnoticedTruncationTest.takesNewEntriesBelowTheOldWatermarkForLag |
 | [K31](K31.md) | B | fixed | RefreshTest.claimsNoUnlistedWriteThatFollowsRefreshWithinOneRound |
 | [K32](K32.md) | B | not a bug | none |
-| [K33](K33.md) | B | open; a review disputes the earlier status: impossible to fix for a Kafka batch without another replica; a Lucene file that was never seen intact is `UNKNOWN` instead | LuceneContractTest.newReaderFindsEarlierFlippedBit, DamagedSegmentTest.namesNoDocumentByTheFooterChecksumAlone, KafkaLogFilesTest.namesNoIntactRecordWithoutAnotherReplica, KafkaPipelineTest.namesNoIntactRecordWhenSeveralFlipsImitateOne; expected to fail: KafkaLogFilesTest.namesDamagedRecordIfItsFlipsImitateOneInAnotherKey |
+| [K33](K33.md) | B | fixed | LuceneContractTest.newReaderFindsEarlierFlippedBit, DamagedSegmentTest.namesNoDocumentByTheFooterChecksumAlone, KafkaLogFilesTest.namesNoIntactRecordWithoutAnotherReplica, KafkaPipelineTest.namesNoIntactRecordWhenSeveralFlipsImitateOne, KafkaLogFilesTest.namesDamagedRecordIfItsFlipsImitateOneInAnotherKey |
 | [K34](K34.md) | B | open; a review disputes the earlier status: not a bug, the upgrade of agents from 6105ff6 is withdrawn | StoredFormatTest |
 | [K35](K35.md) | C | fixed | HiddenVersionTest.confirmsInTimeAGapWhoseContentChangesDuringAHole; SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [K36](K36.md) | C | open, only where the gap table is at its key limit | UnclaimedCopyTest.confirmsALossFromABackupWithFewerRoundsThanTheNewTable, VerdictTest.asksForAllReportsAgainIfItDroppedOneBeforeTheAssignment, SimulationTest.keepsEveryInvariantForEarlierFailures; expected to fail: FullTableLossTest.confirmsTheLossIfOtherGapsFillHalfOfTheTable |
@@ -361,7 +361,7 @@
 | [K51](K51.md) | C | open, not reproduced; no fix tried | generated scenario 113 on busy cores; no expected failure, since it depends on CPU time |
 | [K52](K52.md) | A | fixed | LaggingCopyTest.callsNoStoppedCopyCaughtUpAfterClockStepsBackDuringDowntime; SourceShardCodecTest.boundsCommitAgesByMonotonicClockIfWallClockSteppedBack; SourceShardCodecTest.boundsCommitAgesIfWallClockSteppedBackAcrossReboot |
 | [K53](K53.md) | C | fixed | TtlTest.callsWrongContentOfAnExpiredRecordCorruptWhileItsHistoryIsKept |
-| [K54](K54.md) | A | open, partly fixed | NoteDurabilityTest.mergesTheFindingsOfAnOldLogThatReplacesANewOne, TotalLossTest.keepsItsLogIfDisksWithAFutureTermReturnAfterARestartOfEveryNode, TotalLossTest.keepsItsLogIfOutrankingDisksReturnOnAMajority, RecoveryRuleTest.suspectsALossIfAStartingLogOutranksTheLeader; expected to fail: RecoveryRuleTest.keepsTheLaterLogWithTheLowerTermAfterARestartOfEveryNode |
+| [K54](K54.md) | A | fixed | NoteDurabilityTest.mergesTheFindingsOfAnOldLogThatReplacesANewOne, TotalLossTest.keepsItsLogIfDisksWithAFutureTermReturnAfterARestartOfEveryNode, TotalLossTest.keepsItsLogIfOutrankingDisksReturnOnAMajority, RecoveryRuleTest.suspectsALossIfAStartingLogOutranksTheLeader, TotalLossTest.mergesOutrankedLogAfterARestartOfEveryNode |
 | [K55](operator-7.md) | D | fixed | StorageRepairTest.appendsAgainAfterTheEndOfAFileIsDamaged |
 | [K56](K56.md) | D | fixed | DeadConnectionTest.electsALeaderAfterTheConnectionsOfBothVotersWentSilent |
 | [K57](K57.md) | D | fixed | FatalErrorHandlerTest.stopsAProcessWhoseHeapStaysExhausted |
@@ -446,24 +446,23 @@
 | [L12](L12.md) | E | open | none yet |
 | [L13](L13.md) | E | fixed | fault case `fenced-primary` |
 | [L14](L14.md) | E | open | none yet |
-| [L15](L15.md) | A | open, partly fixed | its cases, which are expected to fail |
 | [L16](L16.md) | A | fixed | `MysqlRepairTest.keepsTheValuesOfUnwrittenColumns` |
 | [L17](L17.md) | A | fixed | `VerifyTypesTest.refusesUnindexedRowOfLargeTable`, `ProjectionSamplerTest.countsExtraRecordUnlessItsDeleteMayBeLate` |
 | [L18](L18.md) | A | open, partly fixed | MysqlContinuityTest.findsUnloggedWritesToQuietTableLongBeforeItsScrub; MysqlContinuityTest.statesNoHealthyHeadAfterUnloggedWriteToBusyTable (expected to fail) |
-| [L19](L19.md) | A | open | none yet |
+| [L19](L19.md) | A | open, partly fixed | ScrubCoverageTest.findsRowThatAnIndexLacksWithoutGrants, ScrubCoverageTest.reachesLastRowOfSecondaryIndexWithoutGrants, SecondaryIndexTest; expected to fail: ScrubCoverageTest.findsRowThatAnExpressionIndexLacksWithoutGrants |
 | [L2](L2.md) | A | open | none yet |
-| [L20](L20.md) | A | open | none yet |
-| [L21](L21.md) | A | open | none yet |
+| [L20](L20.md) | A | open, partly fixed | TermCheckTest.reachesEveryDocumentAcrossScrubsAndRestarts; expected to fail: TermCheckTest.findsTermInExcess |
+| [L21](L21.md) | A | open, partly fixed | RetentionLimitTest; expected to fail: RetentionLimitTest.findsLostSegmentOfCompactedLogBelowItsSizeLimit |
 | [L22](L22.md) | A | fixed | NoteDurabilityTest.keepsEachNoteUnlessEveryDiskThatHeldItIsLost |
-| [L23](L23.md) | A | open | none yet |
+| [L23](L23.md) | A | open, partly fixed | WalEndTest.reportsDamageUntilFlush; expected to fail: WalEndTest.reportsErasedHeaderInRecycledFile |
 | [L24](L24.md) | A | open | none yet |
 | [L25](L25.md) | A | open | none yet |
 | [L26](L26.md) | A | open | none yet |
-| [L27](L27.md) | B | open | none yet |
-| [L28](L28.md) | B | open | none yet |
-| [L29](L29.md) | B | open | none yet |
+| [L27](L27.md) | B | open; no fix is possible without hiding a true loss | expected to fail: ReplicatedTopicTest.findsHiddenBatchOfTrimmedLogWithoutFollower |
+| [L28](L28.md) | B | open; no fix is possible without hiding a true loss | expected to fail: AmbiguousSinkTest.blamesNoSinkThatKeepsMarkedRowWithoutSoftDeletes |
+| [L29](L29.md) | B | open, partly fixed | SemanticTextTest; expected to fail: AmbiguousSinkTest.blamesNoSinkForRowsFromBeforeARename |
 | [L3](L3.md) | B | open | none yet |
-| [L30](L30.md) | B | open | none yet |
+| [L30](L30.md) | B | open; two fixes have failed | expected to fail: HiddenVersionTest.neverConfirmsARarelyWrittenKeyWhoseWorkerTrailsBehindTheHistory |
 | [L31](L31.md) | C | open | none yet |
 | [L32](L32.md) | C | open | none yet |
 | [L33](L33.md) | C | open | KafkaPipelineTest.findsFirstSegmentThatWasLostWhileAgentAndBrokerWereDown (expected to fail) |
@@ -532,7 +531,7 @@
 | [core-r3-7](core-r3-7.md) | C | not a bug; the checker was wrong | SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [core-r7-1](core-r7-1.md) | A | fixed | CommitOrderTest.takesNoTimestampForAnArrival |
 | [core-r7-10](core-r7-10.md) | B | fixed | CommitOrderTest.takesNoTimestampForAnArrival |
-| [core-r7-11](core-r7-11.md) | B | open, partly fixed | none of what remains |
+| [core-r7-11](core-r7-11.md) | B | fixed | NamedTopicsTest.withholdsHeadsWhileListingLacksAPartition |
 | [core-r7-2](core-r7-2.md) | A | fixed | KafkaPipelineTest.waitsForCommittedRecordBehindOpenTransaction; TransactionTest.reportsCommittedRecordsBehindOpenTransaction |
 | [core-r7-9](core-r7-2.md) | A | fixed | KafkaPipelineTest.waitsForCommittedRecordBehindOpenTransaction; TransactionTest.reportsCommittedRecordsBehindOpenTransaction |
 | [core-r7-3](core-r7-3.md) | A | fixed | TransactionTest.reportsCommittedRecordsBehindOpenTransaction |
@@ -634,7 +633,7 @@
 | [mysql-r7-11](mysql-r7-11.md) | C | fixed | `MysqlCopyScrubTest` |
 | [review7-5](mysql-r7-11.md) | C | fixed | `MysqlCopyScrubTest` |
 | [mysql-r7-12](mysql-r7-12.md) | C | fixed | `MysqlScanTest` |
-| [mysql-r7-13](mysql-r7-13.md) | C | open, partly fixed | `MysqlCopyScrubTest` covers the slices; the case is expected to fail |
+| [mysql-r7-13](mysql-r7-13.md) | C | fixed | `MysqlCopyScrubTest.sendsTwoQueriesForEachUnchangedSmallTable` |
 | [mysql-r7-14](mysql-r7-14.md) | C | fixed | `MysqlCopyScrubTest` |
 | [mysql-r7-15](mysql-r7-15.md) | D | fixed | `MysqlScanTest` |
 | [limits-r7-5](mysql-r7-15.md) | D | fixed | `MysqlScanTest` |
@@ -691,8 +690,7 @@
 | [record-r8-6](record-r8-6.md) | E | fixed | ThrottleEndpointTest.endsNoPauseByAMonitorWhoseClockIsAhead |
 | [record-r8-7](record-r8-7.md) | C | fixed | ClientCommandsTest.prefersAMonitorWhoseDiskIsNotFull |
 | [record-r8-8](record-r8-8.md) | A | fixed | LaggingCopyTest.callsNoStoppedCopyCaughtUpAfterDowntimeOfAgentWithSlowClock |
-| [record-r8-9](record-r8-9.md) | A | open, narrowed | none that still fails; StalledMetadataTest covers the check |
-| [remainder-r8-1](remainder-r8-1.md) | A | open | none yet |
+| [record-r8-9](record-r8-9.md) | A | fixed | ControllerLeaseTest.letsBrokerApplyElectionsAfterLackOfChecks |
 | [remainder-r8-10](remainder-r8-10.md) | C | open | none yet |
 | [remainder-r8-11](remainder-r8-11.md) | C | open | none yet |
 | [remainder-r8-12](remainder-r8-12.md) | A | open | none yet |
@@ -700,8 +698,8 @@
 | [remainder-r8-14](remainder-r8-14.md) | C | open | none yet |
 | [remainder-r8-15](remainder-r8-15.md) | B | open | none yet |
 | [remainder-r8-16](remainder-r8-16.md) | C | open | none yet |
-| [remainder-r8-17](remainder-r8-17.md) | A | open | none yet |
-| [remainder-r8-18](remainder-r8-18.md) | D | open | none yet |
+| [remainder-r8-17](remainder-r8-17.md) | A | impossible to fix while the application adds no difference; fixed otherwise | `GrowthCheckTest` |
+| [remainder-r8-18](remainder-r8-18.md) | D | open | `MysqlScanTest.readsEachRowOfEnumKeyOnceWithoutStatistics`, which is expected to fail |
 | [remainder-r8-2](remainder-r8-2.md) | A | open | none yet |
 | [remainder-r8-3](remainder-r8-3.md) | B | open | none yet |
 | [remainder-r8-4](remainder-r8-4.md) | C | open | none yet |
@@ -723,13 +721,13 @@
 | [review7-3](review7-3.md) | A | fixed | `MysqlVerifyTest.namesWhatTheUserCannotSee` |
 | [review7-6](review7-6.md) | D | fixed | StatementTest |
 | [review7-7](review7-7.md) | D | fixed | `SlowCopyScanTest` |
-| [review7-9](review7-9.md) | D | open | none yet |
+| [review7-9](review7-9.md) | D | fixed | `MysqlVerifyTest.waitsForReplicaAfterFailoverWithOnlySelectAndFewLogins` |
 | [scale-r7-1](scale-r7-1.md) | A | fixed | CoincidenceTest; SimulationTest.keepsEveryInvariant (`P1_VERIFIED_POSITION_IS_REACHED`) |
 | [scale-r7-2](scale-r7-2.md) | C | open | none yet |
 | [scale-r7-3](scale-r7-3.md) | C | open | none yet |
 | [scale-r7-4](scale-r7-4.md) | C | open | none yet |
 | [scale-r7-5](scale-r7-5.md) | C | open | none yet |
-| [scale-r7-6](scale-r7-6.md) | A | open, probably an error of the checker | RangeFindingTest shows that no key is lost in such a workload |
+| [scale-r7-6](scale-r7-6.md) | E | fixed | FindingRulesTest.excusesNoMoreGapsThanARangeDoesNotCount; RangeFindingTest shows that the product loses no key |
 | [sourceloop-r4-1](sourceloop-r4-1.md) | B | fixed | VersionInterceptorTest.rejectsResponseOfEarlierAgent |
 | [sourceloop-r4-2](sourceloop-r4-2.md) | D | fixed | StandbyTest.datesEntriesOfDelayedPageAsItsPeerDoes |
 | [sourceloop-r4-3](sourceloop-r4-3.md) | D | fixed | AuditStreamTest.boundsCommitTimeOfEachLateEntryByItsArrival |
@@ -749,7 +747,7 @@
 | [tables-r7-14](tables-r7-14.md) | B | fixed | CatalogContinuityTest.givesPositionToRowsThatWereRemovedWithoutMessageAndInsertedAgain |
 | [tables-r7-15](tables-r7-15.md) | B | fixed | the case |
 | [tables-r7-16](tables-r7-16.md) | B | fixed | the case |
-| [tables-r7-18](tables-r7-18.md) | E | open | its cases, which are expected to fail |
+| [tables-r7-18](tables-r7-18.md) | E | fixed | `SuspendedReaderTest.suspendsBesideAnUnreadableTableUntilTheRoleMayReadIt` |
 | [tables-r7-19](tables-r7-19.md) | C | open | its cases, which are expected to fail |
 | [tables-r7-2](tables-r7-2.md) | A | fixed | JoinedViewTest.keepsLookedUpValuesAndCountsWithTheirElements; JoinConfigTest.refusesFieldOfElementsFromFurtherCollection |
 | [tables-r7-20](tables-r7-20.md) | B | fixed | SourceContinuityTest.blamesNoCopyThatEqualsTheSource, CatalogContinuityTest.statesNoHeadBeforeItHasTheChangedRows |
@@ -774,7 +772,9 @@
 | [user-gaps-7](user-gaps-7.md) | E | fixed | ExplainTest.omitsRecordsOfShardsOutsideTheSelectedView |
 | [verdicts-r8-1](verdicts-r8-1.md) | C | fixed | `CatalogContinuityTest.givesLookedUpRowAPositionThatCoversAnAsynchronousCommit` |
 | [verdicts-r8-2](verdicts-r8-2.md) | A | fixed | LinkedRowTest.keepsFindingOfRowThatIsUpdatedWhileCopyAgentIsDown |
-| [verdicts-r8-3](verdicts-r8-3.md) | A | open | none |
+| [verdicts-r8-3](verdicts-r8-3.md) | A | fixed | `LinkedRowTest.keepsFindingsForWrongCountAtExactPosition`, `KeylessSimulationTest`, `ExactPositionTest`, `VerifyEqualRowsTest` |
+| [L15](verdicts-r8-3.md) | A | fixed | `LinkedRowTest.keepsFindingsForWrongCountAtExactPosition`, `KeylessSimulationTest`, `ExactPositionTest`, `VerifyEqualRowsTest` |
+| [remainder-r8-1](verdicts-r8-3.md) | A | fixed | `LinkedRowTest.keepsFindingsForWrongCountAtExactPosition`, `KeylessSimulationTest`, `ExactPositionTest`, `VerifyEqualRowsTest` |
 | [verdicts-r8-4](verdicts-r8-4.md) | B | fixed | `LinkedRowTest.confirmsNoGapOfCopyThatStopsBetweenDeleteAndInsertOfUpdate` |
 | [verdicts-r8-5](verdicts-r8-5.md) | A | fixed | `ReleasedSignatureTest.keepsContentSignatureOfTopic` |
 | [verify-r5-1](verify-r5-1.md) | A | fixed | `TextTransferTest` |
