@@ -178,3 +178,11 @@ The store's journal was not kept, so that the watermark passed the insert within
 
 A dropped entry now permits a finding until the latest commit time of the entry that undoes it, and only while the copy has applied no later entry of the key.
 It obliges none, and the finding must close as after a repair at that time. `GroundTruthTest` has both sides of the bound.
+
+## An unreadable record that the source deletes
+
+`bit-flips.yaml` failed once with `finding_forgotten`. A RocksDB record with a flipped bit was listed as `absent`, the source deleted it at 24.9 s, the key had left its finding at 25.3 s,
+and the applier wrote the delete at 25.4 s. The connector's documentation calls such a record absent, and an absent key is correct through a committed delete. The checker applied that to a removed
+record, but ended a flipped bit only with a write. The earliest end is now that delete's commit; the latest is still the write, and Lucene's is unchanged. The same record then passes.
+
+**What this shows of the product:** until the applier writes the delete, a read of that key fails instead of finding nothing, and no finding names it.

@@ -47,3 +47,27 @@ The coordinator of the separate machines lost 56 to 58% of its time to its host,
 - **A fault.** Eleven of the slowest 1% were the same shards in both runs with failures, and began within 7 s of the broker's kill.
 - **More work.** In the flood, the copy agents' busiest thread was `reports` (243 s), and the monitors' was gRPC (282 s, against 83 s with failures).
 - **A slower machine.** One source machine lost 30% of its time in the flood, and about 5,500 view-shards were `UNKNOWN` from the repair until the load ended.
+
+## After the first changes
+
+`8c51d7ff` and then the release `04327ffc` ran each scenario once, on the same machines and with the same testbed. The coordinators lost 1 to 14% of their time in the first series.
+
+| | `04327ffc` | `8c51d7ff` |
+|---|---|---|
+| **`skips-at-peak.yaml`** | Failed: 2,103 late gaps, 3,660 late closures, 1,215 `verified_too_high` | **Passed** |
+| Fresh verdicts (%); longest time without one (s) | 81.0; 220 | 100.000; 0.6 |
+| Skip under `max_applied`, p99 / max (s) | 62 / never | 47.4 / 48.9 |
+| Damaged record, p50 / p99 (s) | 1.03 / 18.1 | 0.64 / 1.60 |
+| 300,000 skips in a row (s) | Never all named | 4.1 |
+| CPU seconds: source agents, copy agents, monitors; GB sent by copy agents | 790, 1,555, 783; 13.0 | 866, 1,274, 563; 2.5 |
+| **`slow-agent.yaml`** | Failed: 47 late gaps, 334 `verified_too_high` | Failed only on the load's rate, 93,559 writes/s |
+| Fresh verdicts (%); longest time without one (s) | 93.5; 174 | 99.93; 9.7 |
+| Skip in the slow agent's hot shard, max (s) | 174 | 12.7 |
+| **`slow-agents.yaml`** | Failed: 16 late gaps, 38 `verified_too_high` | Failed: 5 late gaps |
+| Longest time without a fresh verdict (s), of which the fault lasts 60 | 105 | 82, in the hot shard |
+| **`ledgerfield-failures.yaml`** | Failed: 25 late gaps, 4,392 `verified_too_high` | Failed on freshness |
+| Fresh verdicts (%); longest time without one (s) | 99.00; 70 | 99.70; 47, after a source agent's restart |
+| Damaged record without an outage, p50 / p99 (s) | 0.66 / 19.4 | 0.60 / 3.2 |
+| CPU seconds | 1,473, 1,040, 319 | 1,629, 1,071, 312 |
+
+The release's `verified_too_high` were not examined. The checker has since learnt the rule of [scale-r7-1](bugs/scale-r7-1.md), which that release breaks.
