@@ -13,3 +13,7 @@ Found by a model-run test of 04327ffc.
 - **Promise:** P2
 - **Repeats:** 3/3; 2/2
 - **Cause:** `FeedRouter.java:101`: a shared slot spools and replays the changes of every published table, on the thread that reads all heads. Read
+
+**Not fixed; the cause above is the smaller part.** In a model-run repeat, the agent had read 62% after 60 s. Of 12 stack samples, 10 were in the socket's read and 2 in the spool.
+So the WAL sender, which sends each row by itself, probably sets the pace, and dropping rows before the spool would not reach 60 s.
+The server would have to omit them: a slot that prefers a publication of the audited tables alone, where one exists. That was not built.
