@@ -1,8 +1,8 @@
 # K45: the scan of a large shard delays its finding, and ages the verdicts of the store
 
 - IDs: K45, K92
-- Status: open, the scrub makes up for a scan of up to 44 s, and RocksDB's other shards are audited during it; the whole shard is still scanned
-- Test: ScrubTest.rereadsOnlyTheEntriesNearADamagedBlock; BackgroundScanTest for the other shards
+- Status: open, the scrub makes up for a scan of up to 44 s, and the other shards of RocksDB and PostgreSQL are audited during it; the whole shard is still scanned
+- Test: ScrubTest.rereadsOnlyTheEntriesNearADamagedBlock; BackgroundScanTest and SlowTableScanTest for the other shards
 
 Found by a model-run review, from the runs in `journal/true-density.md`. The scrub needs up to 44 s to reach a flipped bit, and the scan of the RocksDB shard then 5.5 s per 2M records (K45). During that scan, a Lucene merge or a PostgreSQL rescan, the store's other shards become `UNKNOWN` (`evidence_expired`), which is true but delays their findings too (K92).
 
@@ -16,6 +16,10 @@ A RocksDB scan of some of a store's shards now runs on a thread of its own. Each
 others have their rounds. Their WAL is buffered and replayed at the end. If a shard becomes stale again during its scan, the next one blocks as before: a writer
 without a WAL that flushes more often than a scan lasts would otherwise never get a verdict.
 
-**What remains.** Larger shards and hosts whose cores are busy. K92 remains for Lucene, PostgreSQL and RocksDB's paced scans. Reading a damaged block's keys without checksums was rejected, because a flipped key would leave a lost row verified.
+A PostgreSQL copy scanned a table in slices only if a pattern had listed it, and every verification, as after `VACUUM FULL`, held the read until its end.
+Now each rescan runs in slices of 0.5 s. A verification holds the read for 3 s, so that a short one causes no `UNKNOWN`, and then takes 1 s of each read.
+Only that table is `UNKNOWN` meanwhile. Its scan takes longer, by the time between the reads.
+
+**What remains.** Larger shards and hosts whose cores are busy. K92 remains for Lucene and RocksDB's paced scans. Reading a damaged block's keys without checksums was rejected, because a flipped key would leave a lost row verified.
 
 **Cost.** A store with a shard above about 3M records, or 700,000 on one core, is scrubbed more often, within `scrub_max_rate`.

@@ -2,11 +2,13 @@ package dev.catchup.connector.postgresql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.catchup.connector.contract.ServerProbe;
 import dev.catchup.connector.contract.StoreProxy;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -35,6 +37,17 @@ final class ProxiedServer implements ServerProbe, AutoCloseable {
   /** Adds each request to {@code count}, until the result is closed. */
   Fault countRequests(AtomicInteger count) {
     return proxy.stallRequests(_ -> count.incrementAndGet() < 0);
+  }
+
+  /** Delays each request that contains {@code text}, until the result is closed. */
+  Fault delayRequests(String text, Duration delay) {
+    return proxy.stallRequests(
+        request -> {
+          if (UTF_8.decode(request).toString().contains(text)) {
+            Uninterruptibles.sleepUninterruptibly(delay);
+          }
+          return false;
+        });
   }
 
   @Override

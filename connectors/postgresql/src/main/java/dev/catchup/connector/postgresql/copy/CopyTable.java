@@ -240,7 +240,7 @@ final class CopyTable {
     scan = new Scan(snapshot, mapper);
     RowListener listener = new CopyListener(mapper, batch);
     TableFollower follower =
-        deadlineNanos.isPresent() && location.isListed()
+        deadlineNanos.isPresent()
             ? snapshot.continueSnapshot(
                 Duration.ofNanos(deadlineNanos.getAsLong() - System.nanoTime()),
                 ScanPacer.UNLIMITED,

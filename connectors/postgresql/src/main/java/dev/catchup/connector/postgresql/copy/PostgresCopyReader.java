@@ -71,7 +71,10 @@ final class PostgresCopyReader
   /** The feed is read between two such parts of a verification. */
   private static final Duration VERIFICATION_SLICE = Duration.ofSeconds(1);
 
-  /** The time of each read in which added tables are scanned. */
+  /** After this time the other tables are audited without those that need a verification. */
+  private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The time of each read in which tables are scanned, while others are audited. */
   private static final Duration SCAN_SLICE = Duration.ofMillis(500);
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -89,6 +92,9 @@ final class PostgresCopyReader
   private final IntegrityScrub integrity = new IntegrityScrub(this::openScrubConnection);
   private volatile @Nullable ServerSession session;
   private @Nullable SubscriptionCatalog subscriptions;
+
+  /** Present while some table needs a verification. */
+  private OptionalLong verificationStartNanos = OptionalLong.empty();
 
   /** Those that all tables have. */
   private Map<ShardId, SourceSchema> sourceSchemas = Map.of();
@@ -282,8 +288,7 @@ final class PostgresCopyReader
       if (table.isFollowing() || table.getFailure() != null) {
         continue;
       }
-      if (table.getLocation().isListed()
-          && deadlineNanos.stream().anyMatch(nanos -> System.nanoTime() - nanos >= 0)) {
+      if (deadlineNanos.stream().anyMatch(nanos -> System.nanoTime() - nanos >= 0)) {
         table.deferScan();
       } else {
         table.runStep(() -> table.scanTable(batch, deadlineNanos));
@@ -295,7 +300,7 @@ final class PostgresCopyReader
       return;
     }
     ServerStatus status = readToHead(server, batch);
-    while (!continueVerifications(batch)) {
+    while (!continueVerifications(batch) && !deferVerifications()) {
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
       Database.checkInterrupt();
       status = readToHead(server, batch);
@@ -350,11 +355,28 @@ final class PostgresCopyReader
 
   /** Returns false if one needs more time or more of the feed. */
   private boolean continueVerifications(CopyBatch batch) throws IOException {
-    long deadlineNanos = System.nanoTime() + VERIFICATION_SLICE.toNanos();
+    long nowNanos = System.nanoTime();
+    long deadlineNanos = nowNanos + VERIFICATION_SLICE.toNanos();
     runSteps(
         table ->
             table.continueVerification(Duration.ofNanos(deadlineNanos - System.nanoTime()), batch));
-    return idleTables.getActiveTables().stream().noneMatch(CopyTable::needsVerification);
+    verificationStartNanos =
+        idleTables.getActiveTables().stream().anyMatch(CopyTable::needsVerification)
+            ? OptionalLong.of(verificationStartNanos.orElse(nowNanos))
+            : OptionalLong.empty();
+    return verificationStartNanos.isEmpty();
+  }
+
+  /** Returns false if the read must wait for them. The next read continues those that it leaves. */
+  private boolean deferVerifications() {
+    if (System.nanoTime() - verificationStartNanos.orElseThrow() < VERIFICATION_TIMEOUT.toNanos()
+        || tables.stream().noneMatch(table -> table.isFollowing() && !table.needsVerification())) {
+      return false;
+    }
+    idleTables.getActiveTables().stream()
+        .filter(CopyTable::needsVerification)
+        .forEach(CopyTable::deferScan);
+    return true;
   }
 
   private void runSteps(TableStep step) throws IOException {
