@@ -30,3 +30,6 @@ Once the entries are dropped, the tables, the history and the copy's writes are 
 
 **A further case in joined views,** from a model-run review and not reproduced: a root row is inserted and deleted, the history drops both entries, and a stalled stream then applies only the insert.
 The key counts as never written, so the record is probably `MISSING` after `gap_timeout`.
+
+**Fixes left to try.** The proof holds only for the agent's history. Kafka's log or the binlog may still have the version, but neither has an index by key, so each true corruption would wait for a scan of the retained log.
+Answering `record_overdue` for every key with dropped versions needs no scan, but would end P2 for each updated row of a copy without a watermark. Neither was built.

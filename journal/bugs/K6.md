@@ -1,7 +1,7 @@
 # K6: an unlogged RocksDB change is unseen until the next flush
 
 - IDs: K6
-- Status: open; a review disputes the earlier status: impossible to fix while no file shows the write; `UNKNOWN` once the writer's statistics do
+- Status: open; no fix is possible for a reader of files
 - Test: UnloggedChangeTest.failsOnceStatisticsShowATrailingWriteWithoutWal, UnloggedChangeTest.reflectsATrailingWriteWithoutWalAfterItsFlush; expected to fail: UnloggedChangeTest.reflectsATrailingWriteWithoutWalBeforeItsFlush
 
 Found by a model-run review of the code. The last logged state stays verified.
@@ -27,3 +27,5 @@ the next statistics in `LOG`. The statistics bound that time to `stats_dump_peri
 directories have the same bytes, and the agent has no other access to the writer. P1 demands `CAUGHT_UP` of the first, and forbids it for the second.
 
 **Cost.** One read of the end of `LOG` in each round.
+
+A second model-run review upheld the proof. Asking the writer for its sequence number would need an interface that RocksDB, a library, does not have. Stating the blind interval in the verdict would not shorten it. Neither was built.
