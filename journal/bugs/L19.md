@@ -26,6 +26,6 @@ PostgreSQL has no hint, so the plan is read first. A wrong guess: that equality 
 **What remains.**
 
 - One damaged entry among 2M rows with two indexes is reached within about 490 passes, or 5 hours. Damage to many entries is found sooner. A restart of the agent begins at the first row again, and forgets a miss.
-- Indexes on expressions, which would run the owner's functions with the agent's rights; partial, invisible, full-text, GIN and GiST indexes; and partitions without a `SELECT` of their own.
+- Indexes on expressions, which would run the owner's functions with the agent's rights; partial, invisible, full-text, GIN and GiST indexes; those of an extension's types, for which the first version reported a miss in an intact `citext` index; and partitions without a `SELECT` of their own.
 - On PostgreSQL, a value with more rows than its share of 20,000 fetches for the slice. A slice that takes over 1 s there, or 0.5 s on MySQL, is tried again at its next turn.
 - Entries in excess, and damage on disk under a cached page.

@@ -39,7 +39,7 @@ class ScrubCoverageTest extends PipelineTestBase {
   @AfterEach
   void dropRole() throws SQLException {
     copy.executeSql(
-        "DROP EXTENSION IF EXISTS amcheck, pageinspect CASCADE; DROP OWNED BY catchup; DROP ROLE catchup");
+        "DROP EXTENSION IF EXISTS amcheck, citext, pageinspect CASCADE; DROP OWNED BY catchup; DROP ROLE catchup");
   }
 
   @Test
@@ -108,6 +108,17 @@ class ScrubCoverageTest extends PipelineTestBase {
       }
       assertThat(scrub.findDamage("t").orElse("")).contains("the index t_a misses a row");
       copy.executeSql("DROP INDEX t_a");
+      runPass(scrub);
+      assertThat(scrub.findDamage("t")).isEmpty();
+    }
+  }
+
+  @Test
+  void acceptsIndexOfTypeWithItsOwnEquality() throws Exception {
+    copy.executeSql(
+        "CREATE EXTENSION IF NOT EXISTS citext; ALTER TABLE t ADD c citext; CREATE INDEX ON t (a, c)",
+        "INSERT INTO t (id, a, c) VALUES (10, 'x', 'A'), (11, 'x', 'a')");
+    try (IntegrityScrub scrub = openScrub()) {
       runPass(scrub);
       assertThat(scrub.findDamage("t")).isEmpty();
     }

@@ -39,7 +39,10 @@ record IndexLookups(Connection connection, List<String> tableNames)
   /** Shared by the values of a slice. One with more rows than its share is not judged. */
   private static final int MAX_FETCH_COUNT = 20_000;
 
-  /** An expression or a predicate would run the table owner's functions with this role's rights. */
+  /**
+   * An expression or a predicate would run the table owner's functions with this role's rights. An
+   * extension's type, such as citext, has another equality than the lookup's operator.
+   */
   private static final String INDEX_QUERY =
       """
       WITH RECURSIVE member(name, oid) AS (
@@ -54,6 +57,12 @@ record IndexLookups(Connection connection, List<String> tableNames)
         JOIN pg_am ON pg_am.oid = relam
       WHERE relkind = 'i' AND amname IN ('btree', 'hash') AND indisvalid AND indexprs IS NULL
         AND indpred IS NULL AND has_table_privilege(indrelid, 'SELECT')
+        AND NOT EXISTS (
+          SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+            JOIN pg_type base ON base.oid IN (t.oid, t.typbasetype)
+          WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
+            AND base.typnamespace <> 'pg_catalog'::regnamespace AND base.typtype <> 'e'
+            AND (base.typtype <> 'd' OR base.oid <> t.oid))
       """;
 
   private static final String SETTINGS =
