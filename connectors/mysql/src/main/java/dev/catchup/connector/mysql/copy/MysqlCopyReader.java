@@ -231,10 +231,13 @@ final class MysqlCopyReader
   private void lookUpIndexedRows() {
     Map<TableName, TableSchema> schemas = new HashMap<>();
     try (var _ = acquireLock()) {
-      follower
-          .getTables()
-          .forEach(
-              table -> table.findSchema().ifPresent(schema -> schemas.put(schema.name(), schema)));
+      follower.getTables().stream()
+          .filter(FollowedTable::hasSecondaryIndex)
+          .flatMap(table -> table.findSchema().stream())
+          .forEach(schema -> schemas.put(schema.name(), schema));
+    }
+    if (schemas.isEmpty() && rotation.getDamagedIndexes().isEmpty()) {
+      return;
     }
     try (Session session = copy.openSession()) {
       rotation.runPass(new IndexLookups(session, schemas));

@@ -134,6 +134,10 @@ public final class FollowedTable {
     return Optional.ofNullable(schema);
   }
 
+  public boolean hasSecondaryIndex() {
+    return schemaCache.hasSecondaryIndex();
+  }
+
   /** Returns when the last pass began that proved the delivered rows right. */
   public long getVerifiedNanos() {
     return verifiedNanos;
