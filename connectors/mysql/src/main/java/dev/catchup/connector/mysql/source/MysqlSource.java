@@ -32,7 +32,6 @@ import dev.catchup.spi.verify.RowHashReader;
 import dev.catchup.spi.verify.RowHashing;
 import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,12 +56,11 @@ public final class MysqlSource
   /** Starts each history ID and each {@link SourceSchema#storeId}. */
   public static final String ID_PREFIX = "mysql-";
 
-  private static final Duration DEFAULT_SCRUB_PERIOD = Duration.ofHours(1);
   private static final long DEFAULT_MIB_PER_SECOND = 4;
 
   private final ServerOptions server;
   private final TableLocator locator;
-  private final Duration scrubPeriod;
+  private final ScrubPeriod scrubPeriod;
   private final ReadBudget budget;
   private final Map<ShardId, KeySubset> subsetsByShard;
   private final HostSelector catalogHosts;
@@ -70,7 +68,7 @@ public final class MysqlSource
   private MysqlSource(
       ServerOptions server,
       TableLocator locator,
-      Duration scrubPeriod,
+      ScrubPeriod scrubPeriod,
       ReadBudget budget,
       Map<ShardId, KeySubset> subsetsByShard) {
     this.subsetsByShard = subsetsByShard;
@@ -82,8 +80,8 @@ public final class MysqlSource
   }
 
   public static MysqlSource parseOptions(Options options, Set<Integer> shardNumbers) {
-    Duration scrubPeriod = options.findDuration(SCRUB_PERIOD).orElse(DEFAULT_SCRUB_PERIOD);
-    if (!scrubPeriod.isPositive()) {
+    ScrubPeriod scrubPeriod = new ScrubPeriod(options.findDuration(SCRUB_PERIOD));
+    if (!scrubPeriod.getMaximum().isPositive()) {
       throw new InvalidOptionException(SCRUB_PERIOD, "option 'scrub_period' must be positive");
     }
     return new MysqlSource(

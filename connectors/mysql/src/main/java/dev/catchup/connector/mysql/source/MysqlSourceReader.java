@@ -49,7 +49,10 @@ final class MysqlSourceReader implements SourceReader, ShardSelection, ShardVeri
 
   private final ServerFollower follower;
   private final TableLocator locator;
-  private final Duration scrubPeriod;
+  private final ScrubPeriod configuredPeriod;
+
+  /** For the tables' present sizes. */
+  private Duration scrubPeriod;
 
   /** The shards without state, for which another agent may have one. */
   private final Set<ShardId> newShards = new TreeSet<>();
@@ -69,10 +72,11 @@ final class MysqlSourceReader implements SourceReader, ShardSelection, ShardVeri
   private final UpdateTimeWatch updateTimes = new UpdateTimeWatch();
   private @Nullable FollowedTable scrubbedTable;
 
-  MysqlSourceReader(ServerFollower follower, TableLocator locator, Duration scrubPeriod) {
+  MysqlSourceReader(ServerFollower follower, TableLocator locator, ScrubPeriod configuredPeriod) {
     this.follower = follower;
     this.locator = locator;
-    this.scrubPeriod = scrubPeriod;
+    this.configuredPeriod = configuredPeriod;
+    scrubPeriod = configuredPeriod.getMaximum();
   }
 
   static Optional<ResumeToken> parseToken(ResumePoint point) {
@@ -140,6 +144,7 @@ final class MysqlSourceReader implements SourceReader, ShardSelection, ShardVeri
       return;
     }
     suspectedShards.addAll(updateTimes.drainSuspectedShards());
+    scrubPeriod = configuredPeriod.computePeriod(follower.getTables());
     LogPoint point = follower.createPoint();
     for (FollowedTable table : follower.getTables()) {
       SourceBatch.Shard shard = batch.getShard(table.getShard());
@@ -207,7 +212,8 @@ final class MysqlSourceReader implements SourceReader, ShardSelection, ShardVeri
       return "reading table %s again, because %s; option %s limits the speed"
           .formatted(table.getName(), cause.get(), ReadBudget.OPTION_NAME);
     }
-    long timeoutNanos = Math.max(2 * scrubPeriod.toNanos(), MIN_SCRUB_TIMEOUT.toNanos());
+    long timeoutNanos =
+        Math.max(2 * configuredPeriod.getMaximum().toNanos(), MIN_SCRUB_TIMEOUT.toNanos());
     if (System.nanoTime() - table.getVerifiedNanos() <= timeoutNanos) {
       return null;
     }
