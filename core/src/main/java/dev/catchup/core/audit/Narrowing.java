@@ -237,11 +237,14 @@ final class Narrowing {
     if (root.recordCount() <= MAX_LISTED_RECORD_COUNT) {
       remainder = Remainder.NONE;
     }
-    // The last round did not finish, so the differences are probably dense.
-    pushMismatches(
-        remainder.slices().stream()
-            .map(slice -> new Mismatch(slice.range(), slice.recordCount(), slice.recordCount()))
-            .toList());
+    // The last round did not finish, so the differences are probably dense. This round's filter may
+    // select more records.
+    List<Mismatch> slices = new ArrayList<>();
+    for (Mismatch slice : remainder.slices()) {
+      long recordCount = Math.max(slice.recordCount(), root.recordCount() / BUCKET_COUNT);
+      slices.add(new Mismatch(slice.range(), recordCount, recordCount));
+    }
+    pushMismatches(slices);
     if (pendingMismatches.isEmpty() && root.differenceCount() > 0) {
       remainder = Remainder.NONE;
       pendingMismatches.push(root);

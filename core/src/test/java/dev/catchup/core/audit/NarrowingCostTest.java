@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** An intact copy stores one position in every record, so narrowing must list them all. */
@@ -41,6 +42,23 @@ class NarrowingCostTest {
     assertThat(isVerified).isTrue();
     assertThat(stepCounts.stream().mapToInt(count -> count).sum()).isLessThan(6 * recordCount);
     assertThat(fixture.listGaps()).isEmpty();
+  }
+
+  @Test
+  void keepsToTheBudgetIfMoreRecordsDifferThanInTheLastRound() {
+    AuditFixture fixture = new AuditFixture(true);
+    IntStream.range(0, 100_000).forEach(key -> fixture.replicateWrite(key, key));
+    fixture.runRound();
+    fixture.recordBudget = 1_000;
+    fixture.maxQueryCountPerRound = 3;
+    // A higher position is sent without its record, so only narrowing finds these.
+    IntStream.range(0, 4_000).forEach(key -> fixture.putRecord(key, key + 1, -1));
+    fixture.runRound();
+    IntStream.range(4_000, 99_000).forEach(key -> fixture.putRecord(key, key + 1, -1));
+
+    fixture.runRound();
+
+    assertThat(fixture.listGaps().size()).isBetween(1_000, 5_000);
   }
 
   private AuditFixture createCopyAtOnePosition(int recordCount) {
