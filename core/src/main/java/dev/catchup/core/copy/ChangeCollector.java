@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes the writes since the last snapshot to the source, and to the gap table. */
 final class ChangeCollector implements CopyIndex.ChangeConsumer {
+  /** Bounds a message. An inference needs every write; otherwise narrowing finds the others. */
+  static final int MAX_WRITE_COUNT = 1 << 19;
+
+  /** One entry of a joined view can rewrite a whole shard while a round evaluates its keys. */
+  private static final int MAX_FAN_OUT_COUNT = 1 << 21;
+
   private static final int MAX_REPEATED_WRITE_COUNT = 4096;
 
   final PositionList frontier = new PositionList();
@@ -63,6 +69,14 @@ final class ChangeCollector implements CopyIndex.ChangeConsumer {
         .forEach(record -> Collections.addAll(overrides, removedRecords.get(record.key()), record));
   }
 
+  /**
+   * Decides how many writes the next collector can see. If it misses one, every gap counts as
+   * written, and loses most of the age that it has gained since this snapshot.
+   */
+  void limitUndoLog(boolean isJoined) {
+    index.maxUndoSize = isJoined && hasStoredWatermark ? MAX_FAN_OUT_COUNT : MAX_WRITE_COUNT;
+  }
+
   List<StoredRecord> listLastOverrides() {
     int count = overrides.size();
     return overrides.subList(Math.max(0, count - MAX_REPEATED_WRITE_COUNT), count);
@@ -108,7 +122,7 @@ final class ChangeCollector implements CopyIndex.ChangeConsumer {
         && fingerprint != ABSENT
         && position > Math.max(oldPosition, historyFloor)) {
       frontier.addPosition(position);
-    } else {
+    } else if (!hasStoredWatermark || overrides.size() < MAX_WRITE_COUNT) {
       overrides.add(new StoredRecord(new KeyId(keyHigh, keyLow), position, fingerprint));
     }
   }

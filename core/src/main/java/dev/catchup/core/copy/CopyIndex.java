@@ -55,7 +55,6 @@ public final class CopyIndex {
   private static final int ROW_KEY_LOW = 1;
   private static final int ROW_TERM = 2;
 
-  private static final int MAX_UNDO_SIZE = 1 << 19;
   private static final int MAX_REMOVED_COUNT = 1 << 16;
   private static final int PREFETCH_COUNT = 128;
 
@@ -68,6 +67,9 @@ public final class CopyIndex {
 
   /** The records that were written and then removed since the snapshot, if that is tracked. */
   private @Nullable UndoLog removedRecords;
+
+  /** A further change abandons the snapshot. */
+  int maxUndoSize = ChangeCollector.MAX_WRITE_COUNT;
 
   private boolean hasSnapshot;
   private boolean hasStoredPosition;
@@ -419,7 +421,7 @@ public final class CopyIndex {
 
   private long beginChange(long keyHigh, long keyLow) {
     changeCount++;
-    if (undoLog.getSize() == MAX_UNDO_SIZE) {
+    if (undoLog.getSize() >= maxUndoSize) {
       abandonSnapshot();
     }
     long slot = records.findOrInsertSlot(keyHigh, keyLow);

@@ -217,6 +217,7 @@ public final class CopySession {
       changes.overrides.addAll(unevaluatedWrites);
     }
     changes.collectChanges();
+    changes.limitUndoLog(!cells.isEmpty());
     cells.takeSnapshot();
     unevaluatedWrites = hasStoredWatermark ? List.of() : changes.listLastOverrides();
     SessionStart start = null;

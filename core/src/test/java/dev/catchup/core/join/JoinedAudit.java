@@ -29,7 +29,7 @@ final class JoinedAudit implements CopyBatch.Consumer {
   private static final Duration GAP_TIMEOUT = Duration.ofSeconds(45);
   private static final long KEY_BYTE_COUNT = 1L << 30;
 
-  final CopySession copy = new CopySession(1);
+  private final CopySession copy = new CopySession(1);
   private final CopyBatch batch = new CopyBatch(Set.of(ShardId.of(0)), this);
   private final GapTable table = new GapTable(1, GapLimits.createForMemory(KEY_BYTE_COUNT));
   private final JoinMaintainer join;
