@@ -57,6 +57,10 @@ final class GapSuccession {
   /** Requested keys that neither side has now, so that any gap may continue theirs. */
   private final List<KeyId> unknownKeys = new ArrayList<>();
 
+  /** Only under an exact watermark; see {@link #moveRemainingAbsences}. */
+  private final List<KeyId> endedAbsences = new ArrayList<>();
+
+  private final List<KeyId> newAbsences = new ArrayList<>();
   private final List<GapMove> moves = new ArrayList<>();
   private final Set<KeyId> movedKeys = new HashSet<>();
   private long lowestEndedValidUntil = Positions.MAX;
@@ -77,6 +81,9 @@ final class GapSuccession {
   /** Takes a key that may have been reported absent or extra, and has no deviation now. */
   void addPredecessor(KeyId key, SentState sent) {
     lowestEndedValidUntil = Math.min(lowestEndedValidUntil, sent.gapValidUntil);
+    if (isExact && (sent.state == null || sent.state.isAbsent())) {
+      endedAbsences.add(key);
+    }
     KeyId presentKey = model.getRows().findPresentKey(key, model.getCursor());
     if (presentKey != null && !model.holdsRecord(presentKey)) {
       earlierKeys.put(presentKey, key);
@@ -101,6 +108,9 @@ final class GapSuccession {
   boolean addSuccessor(Deviation key, GapKind kind) {
     if (key.isRowAbsent && earlierKeys.containsKey(key.key)) {
       linkedSuccessors.add(key.key);
+    }
+    if (isExact && kind == GapKind.ABSENT && !endedAbsences.isEmpty()) {
+      newAbsences.add(key.key);
     }
     Optional<Long> id = findRowId(key.key, key.getRowFingerprint());
     if (id.isEmpty()) {
@@ -145,7 +155,20 @@ final class GapSuccession {
             addMove(earlierKey, presentKey, linkedSuccessors.contains(presentKey));
           }
         });
+    moveRemainingAbsences();
     return moves;
+  }
+
+  /**
+   * A copy skips the update of a row of which it has run out, and then lacks one of the new value.
+   * The links do not show that, since the source updates the last of the equal rows.
+   */
+  private void moveRemainingAbsences() {
+    endedAbsences.removeIf(movedKeys::contains);
+    newAbsences.removeIf(movedKeys::contains);
+    for (int index = 0; index < Math.min(endedAbsences.size(), newAbsences.size()); index++) {
+      addMove(endedAbsences.get(index), newAbsences.get(index), true);
+    }
   }
 
   /** Unless the watermark is exact, a difference that shrinks starts anew: the copy may trail. */

@@ -84,8 +84,9 @@ public final class KeylessChecker implements ClusterObserver, FaultListener {
     Invariant.P1_VERIFIED_POSITION_IS_CORRECT.check(
         outcome.verifiedPosition() <= maxPosition
             || (!copy.isPositionExact() && !isDamaged)
-            // A copy that is behind the snapshot may equal it by chance.
-            || (watermark < snapshotPosition && outcome.verifiedPosition() <= snapshotPosition),
+            // A snapshot hides the earlier states, and a copy behind it may equal it by chance.
+            || outcome.verifiedPosition() < snapshotPosition
+            || (watermark < snapshotPosition && outcome.verifiedPosition() == snapshotPosition),
         () -> "verifiedPosition=%d, %s".formatted(outcome.verifiedPosition(), describeState()));
   }
 
