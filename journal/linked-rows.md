@@ -66,10 +66,12 @@ Under inserts, "one row too many at 100" and "correct at 101" are the same rows,
 | In `verify`, audit every table with equal rows against the log | A table at rest would need a slot and a publication |
 
 **Wrong guesses.** Pairing only new gaps lost a finding when a restarted copy agent had an older backup, whose key had become incorrect again; the property test found it.
-The simulation found a copy behind the source's snapshot that was verified through it by later versions.
+The simulation found a copy behind the source's snapshot that was verified through it by later versions. It also showed that a deficit passes to another value
+when the copy runs out of the first (7 of 1,200 seeds), and that a parked pending key hid the loss of its row under an earlier key (2 of 5,000).
 
 **Cost.** A table with a key pays one test of a flag for each deviation. While the source is written, `verify` reads a table with equal rows three more times, and needs its third step if those rows change.
 `TableRequestProto` has one more field.
 
 **Limits.** A subscriber's position is known from its first transaction after the agent's start. `RepeatedRows` may miss a row that occurs twice, millions of rows apart.
+Without an exact position, a lost row that always has a pending update, and is updated every few seconds, can take over 60 s to confirm (2 of 5,000 seeds).
 If both source agents lose the updates of a lost row, its finding can close, and another one opens.

@@ -205,6 +205,8 @@ record KeyEvaluator(
     return key.validUntil >= getMaxThreshold()
         && key.heldFingerprint != key.cursorVersion.fingerprint()
         && key.getJudgement() == null
+        // The copy may lose the row under an earlier key, which does not touch this one.
+        && !(key.heldFingerprint == ABSENT && source.getHistory().hasKeyUpdates())
         && !expiry.hasTtl()
         && source.getHistoryFloor() <= watermark;
   }

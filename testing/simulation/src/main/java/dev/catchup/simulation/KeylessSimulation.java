@@ -140,7 +140,6 @@ final class KeylessSimulation {
 
   /** Without an exact position, a wrong number of equal rows can look like another position. */
   private void damageCopy() {
-    checker.recordDamage();
     if (isPositionExact && random.nextInt(4) > 0) {
       int count = random.nextInt(1, MAX_DAMAGED_ROW_COUNT + 1);
       copy.addRows(
@@ -149,5 +148,6 @@ final class KeylessSimulation {
       copy.filterHeldValues(IntStream.range(Keys.REPEATED_VALUE_COUNT, Keys.VALUE_COUNT))
           .forEach(value -> copy.addRows(value, -1));
     }
+    checker.recordDamage();
   }
 }

@@ -3,6 +3,7 @@ package dev.catchup.simulation;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,20 @@ class KeylessSimulationTest {
   @ValueSource(ints = {139, 178, 486, 882, 928, 1171, 1240})
   void keepsEveryInvariantForEarlierFailures(int seedOffset) {
     Simulation.runSeed(Simulation.FIRST_KEYLESS_SEED + seedOffset, null);
+  }
+
+  /** In each, the row is lost while the key of its pending update is not evaluated again. */
+  @ParameterizedTest
+  @ValueSource(ints = {1534, 3230})
+  void verifiesNothingAfterLossOfRowWithPendingUpdate(int seedOffset) {
+    Simulation.runSeed(Simulation.FIRST_KEYLESS_SEED + seedOffset, null);
+  }
+
+  /** Expected to fail (rows-r9-1). */
+  @Test
+  void failsToConfirmLostRowWithPendingUpdatesInTime() {
+    assertThatThrownBy(() -> Simulation.runSeed(Simulation.FIRST_KEYLESS_SEED + 748, null))
+        .hasMessageContaining("P2_GAP_IS_REPORTED_IN_TIME");
   }
 
   @Test

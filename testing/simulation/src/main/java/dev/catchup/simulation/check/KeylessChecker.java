@@ -28,6 +28,7 @@ public final class KeylessChecker implements ClusterObserver, FaultListener {
   /** Whether no source agent has read some entries since, so that a row cannot be followed. */
   private boolean hasLostUpdates;
 
+  private int damagedRowCount;
   private long lastOutageMillis;
   private long lastRoundMillis = -1;
   private int caughtUpReplyCount;
@@ -41,6 +42,7 @@ public final class KeylessChecker implements ClusterObserver, FaultListener {
   /** Until this call, any finding is a false one. */
   public void recordDamage() {
     damagePosition = copy.getWatermark();
+    damagedRowCount = copy.countDamagedRows();
   }
 
   public int getFindingCount() {
@@ -110,7 +112,7 @@ public final class KeylessChecker implements ClusterObserver, FaultListener {
         findings.isEmpty()
             || !committed.isEmpty()
             || hasLostUpdates
-            || copy.listDamagedValues().isEmpty(),
+            || copy.countDamagedRows() < damagedRowCount,
         this::describeState);
     findings = committed;
     committed.forEach(finding -> findingIds.add(finding.id()));

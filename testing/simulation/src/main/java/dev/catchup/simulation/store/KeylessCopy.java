@@ -107,6 +107,12 @@ public final class KeylessCopy implements AuditedCopy {
     return values;
   }
 
+  public int countDamagedRows() {
+    return IntStream.range(0, Keys.VALUE_COUNT)
+        .map(value -> Math.abs(copyCounts[value] - expectedCounts[value]))
+        .sum();
+  }
+
   /** Its {@code missingKeys} are the result of {@link #listDamagedValues}. */
   @Override
   public StoreRead peekState() {

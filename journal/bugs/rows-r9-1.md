@@ -1,0 +1,12 @@
+# rows-r9-1: A lost row whose key is updated every few seconds can take over 60 s to be named, if the copy also lags
+
+- IDs: rows-r9-1
+- Severity: C
+- Status: open
+- Test: expected to fail: `KeylessSimulationTest.failsToConfirmLostRowWithPendingUpdatesInTime`
+- Cases: none
+
+Found by the model-run simulation, in 2 of 5,000 seeds. The status is `UNKNOWN` (`gap_unconfirmed`) meanwhile. A copy that states its exact position is not affected.
+
+**Cause.** While an update of the row is pending, the last seconds of `gap_timeout` count only in rounds in which the gap moves ([verdicts-r8-4](verdicts-r8-4.md)).
+Each such round adds about half a second, so they take seven or more updates. Counting the whole time between two moves would confirm an applier that stalls inside one update, and is then read inside the next.
