@@ -167,6 +167,9 @@ public final class JsonEncoder {
       writeBytes(NULL);
     } else if (column.conversion() instanceof ValueConversion.Parsing(TypeFamily family)) {
       writeParsedText(family, value);
+    } else if (column.conversion() instanceof ValueConversion.MoneyText
+        && column.elementOutputFunction().isEmpty()) {
+      createElementWriter(member).accept(value);
     } else if (column.elementOutputFunction().isEmpty()) {
       writeScalar(member.format(), column.conversion().convertValue(value));
     } else if (value[0] == '{') {
@@ -179,6 +182,9 @@ public final class JsonEncoder {
   private Consumer<byte[]> createElementWriter(Member member) {
     if (member.column().conversion() instanceof ValueConversion.ElementParsing(TypeFamily family)) {
       return element -> writeParsedText(family, element);
+    }
+    if (member.column().conversion() instanceof ValueConversion.MoneyText money) {
+      return element -> writeParsedText(TypeFamily.NUMBER, money.convertValue(element));
     }
     return element -> writeScalar(member.format(), element);
   }

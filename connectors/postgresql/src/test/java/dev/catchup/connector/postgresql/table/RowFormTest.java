@@ -122,6 +122,9 @@ class RowFormTest {
           bigint | double precision | 1e+15 | 1000000000000000
           double precision | numeric | 0.00001 | 1e-05
           money | numeric | -1234.5 | -$1,234.50
+          money | text | -1.234,50 € | -$1,234.50
+          money | text | ($1,234.50) | -$1,234.50
+          money | text | 1234.5 | $1,234.50
           """)
   void spellsKeyAsTheSourceDoes(String sourceType, String copyType, String value, String key)
       throws Exception {

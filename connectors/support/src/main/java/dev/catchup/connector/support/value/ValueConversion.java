@@ -1,5 +1,7 @@
 package dev.catchup.connector.support.value;
 
+import java.util.regex.Pattern;
+import java.math.BigDecimal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
@@ -36,6 +38,11 @@ public interface ValueConversion {
     if (EnumSet.of(copy, source)
         .equals(EnumSet.of(TypeFamily.TIMESTAMP, TypeFamily.ZONED_TIMESTAMP))) {
       return new UtcOffset(source == TypeFamily.ZONED_TIMESTAMP);
+    }
+    if (sourceType.replace("[]", "").equals("money")
+        && (copy == TypeFamily.ARRAY) == (source == TypeFamily.ARRAY)
+        && TypeFamily.classifyType(copyType.replace("[]", "")) == TypeFamily.STRING) {
+      return new MoneyText();
     }
     if (copy == TypeFamily.ARRAY
         && source == TypeFamily.ARRAY
@@ -77,6 +84,30 @@ public interface ValueConversion {
 
   /** Like {@link Parsing}, for each element of an array of strings. */
   record ElementParsing(TypeFamily family) implements SameText {}
+
+  /**
+   * For a string, or each string of an array, that holds an amount in a currency with cents, as the
+   * publisher's locale formats it. The result is a number, which the encoder parses.
+   */
+  record MoneyText() implements ValueConversion {
+    private static final Pattern AMOUNT =
+        Pattern.compile("\\D{0,6}\\d[\\d.,'’\\h]{0,24}[.,]\\d\\d\\D{0,6}");
+
+    @Override
+    public byte[] convertValue(byte[] value) {
+      String text = new String(value, UTF_8);
+      if (!AMOUNT.matcher(text).matches()) {
+        return value;
+      }
+      BigDecimal amount = new BigDecimal(new BigInteger(text.replaceAll("\\D", "")), 2);
+      return (text.matches(".*[-(].*") ? amount.negate() : amount).toPlainString().getBytes(UTF_8);
+    }
+
+    @Override
+    public List<String> listStoredForms(String sourceValue) {
+      return List.of(sourceValue);
+    }
+  }
 
   /** For a string that holds an interval or a zoned timestamp as a publisher formats it. */
   record TemporalText(boolean isInterval) implements ValueConversion {
