@@ -13,3 +13,6 @@ until it is written again. Equal timestamps are `UNKNOWN`. Nothing was changed, 
 **Fix.** With the [merged versions](../merged-versions.md), each version keeps its timestamp and when the agent saw it arrive (`CommitOrder`). Arrivals over 5 s apart decide.
 Otherwise the two orders must agree, or else only that key is undecidable. An agent that reads both records later, as on its first start, has only the
 timestamps. So does one for which they arrive within one read, or within 256 ms of their timestamps.
+
+**The review's proposal was not built.** It makes a key undecidable if only timestamps order its versions, and the copy holds the other partition's last one. That ends the false `MISSING`,
+but each real skip of a moved key from before the installation would be `UNKNOWN` for good, also with correct clocks. The false healthy answer would remain.

@@ -2,8 +2,8 @@
 
 - IDs: L25
 - Severity: A
-- Status: open
-- Test: none yet
+- Status: impossible to fix; a count is found once its group rests
+- Test: `CellEvaluatorTest.datesACountByThousandsOfPendingRows`, `JoinSimulationTest.keepsTheFindingOfACountThatPendingRowsWouldExplain`
 
 Listed by a model-run review of 04327ffc.
 
@@ -12,3 +12,9 @@ Listed by a model-run review of 04327ffc.
 - **Promise:** P1, narrowed
 - **State:** Documented
 - **Evidence:** `docs/guarantees.md`
+
+**Two truths.** A group has 10 rows at the watermark, and one pending insert. The copy says 11. Either its applier has counted the insert, or it had 11 before and has not.
+The rows, the watermark and the log are the same, and only the first copy is correct.
+
+Equal rows had the same hole, which [an exact position](../linked-rows.md#equal-rows-need-an-exact-position) closed. That fact comes from PostgreSQL's own replication.
+The applier of a joined view states only a lower bound, and may read rows of any later age.
