@@ -193,6 +193,43 @@ class ReplicaVerdictTest {
   }
 
   @Test
+  void reportsHoleInStoredGtidSetAsOverdue() throws Exception {
+    String before = primary.readGtids();
+    replica.executeSql(
+        "STOP REPLICA",
+        "CREATE TABLE progress (gtids text)",
+        "INSERT INTO progress VALUES ('%s')".formatted(before));
+    startNodes(replica, "stored_gtid_set", ", gtid_set_query: SELECT gtids FROM app.progress");
+    waitUntilVerified("users", primary);
+    primary.executeSql("INSERT INTO users VALUES (4, 0)");
+    String skipped = primary.readGtids();
+    primary.executeSql("INSERT INTO users VALUES (5, 0)");
+    String all = primary.readGtids();
+
+    replica.executeSql(
+        "INSERT INTO users VALUES (5, 0)",
+        "UPDATE progress SET gtids = GTID_SUBTRACT('%s', GTID_SUBTRACT('%s', '%s'))"
+            .formatted(all, skipped, before));
+
+    waitForVerdict("users", verdict -> verdict.path("reason").asString("").equals("record_overdue"));
+    replica.executeSql("INSERT INTO users VALUES (4, 0)");
+    waitUntilVerified("users", primary);
+    assertNoFinding();
+  }
+
+  @Test
+  void findsTransactionThatReplicaSkipsInItsRelayLog() throws Exception {
+    startNodes(replica, "replay", "");
+    waitUntilVerified("users", primary);
+    replica.executeSql("STOP REPLICA SQL_THREAD");
+    primary.executeSql("INSERT INTO users VALUES (4, 0)", "INSERT INTO users VALUES (5, 0)");
+
+    replica.skipToLastTransactionOf(primary);
+
+    waitForFindings("users", "4");
+  }
+
+  @Test
   void findsLostChangeOfJoinedTable() throws Exception {
     primary.executeSql(
         "CREATE TABLE teams (id bigint unsigned PRIMARY KEY, name varchar(9))",

@@ -138,6 +138,26 @@ final class TestServer {
         "START REPLICA");
   }
 
+  /** Moves a stopped applier within its relay log, and starts it. */
+  void skipToLastTransactionOf(TestServer source) throws IOException {
+    String query =
+        "SELECT GTID_SUBSET('%s', CONCAT(@@global.gtid_executed, ',', RECEIVED_TRANSACTION_SET))"
+                .formatted(source.readGtids())
+            + " FROM performance_schema.replication_connection_status";
+    await().atMost(Duration.ofMinutes(1)).until(() -> queryText(query).equals("1"));
+    String fileName = session.queryRows("SHOW REPLICA STATUS").getFirst().get(7);
+    List<String> event =
+        session.queryRows("SHOW RELAYLOG EVENTS IN '%s'".formatted(fileName)).stream()
+            .filter(row -> row.get(2).equals("Gtid"))
+            .toList()
+            .getLast();
+    executeSql(
+        "STOP REPLICA",
+        "CHANGE REPLICATION SOURCE TO SOURCE_AUTO_POSITION = 0, RELAY_LOG_FILE = '%s', RELAY_LOG_POS = %s"
+            .formatted(fileName, event.get(1)),
+        "START REPLICA");
+  }
+
   void waitUntilReplicated(TestServer source) throws IOException {
     String query = "SELECT GTID_SUBSET('%s', @@global.gtid_executed)".formatted(source.readGtids());
     await().atMost(Duration.ofMinutes(1)).until(() -> queryText(query).equals("1"));

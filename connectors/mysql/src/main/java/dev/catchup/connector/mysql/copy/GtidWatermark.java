@@ -1,5 +1,6 @@
 package dev.catchup.connector.mysql.copy;
 
+import java.util.OptionalLong;
 import com.github.shyiko.mysql.binlog.network.ErrorCode;
 import com.github.shyiko.mysql.binlog.network.ServerException;
 import dev.catchup.connector.mysql.binlog.GtidSet;
@@ -31,7 +32,6 @@ public final class GtidWatermark implements Closeable {
 
   private static final long TOPOLOGY_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int MAX_FILES_PER_READ = 64;
-  private static final int RETRIEVED_GTID_SET_COLUMN = 51;
 
   private final String sql;
   private final boolean requiresBinlog;
@@ -39,6 +39,8 @@ public final class GtidWatermark implements Closeable {
   private final Backoff backoff =
       new Backoff(Duration.ofMillis(250), Duration.ofSeconds(10), System::nanoTime);
   private final SourceOrder order = new SourceOrder();
+  private final RelayProgress relay = new RelayProgress();
+  private OptionalLong tentativePosition = OptionalLong.empty();
   private @Nullable List<String> unreadFileNames;
   private long nextTopologyCheckNanos = System.nanoTime();
 
@@ -79,9 +81,7 @@ public final class GtidWatermark implements Closeable {
       if (extraGtids.countOrigins() > 0 && startNanos - nextTopologyCheckNanos >= 0) {
         checkExtraGtids(copySession, extraGtids);
       }
-      if (sql.equals(MysqlCopy.REPLAY_QUERY) && applied.hasHoleIn(executed)) {
-        applied = applied.addSkippedGtids(executed, readRetrievedGtids(copySession));
-      }
+      applied = addSkippedGtids(copySession, applied, executed);
       order.addLatestPrefix(executed);
       if (order.needsEarlierPrefix(applied)) {
         try {
@@ -93,12 +93,24 @@ public final class GtidWatermark implements Closeable {
           unreadFileNames = List.of();
         }
       }
+      tentativePosition =
+          !sql.equals(MysqlCopy.REPLAY_QUERY) && applied.hasHoleIn(executed)
+              ? OptionalLong.of(order.countAppliedPrefix(applied.addSkippedGtids(executed, applied)))
+              : OptionalLong.empty();
       return Watermark.of(order.countAppliedPrefix(applied));
     } catch (IOException e) {
       sourceHosts.close();
       unreadFileNames = null;
       throw backoff.recordFailure(startNanos, e);
     }
+  }
+
+  /**
+   * Returns how far the applier had come at the last read, if its stored set has a hole. A skip and
+   * a slow worker leave the same hole, so that position is no claim.
+   */
+  OptionalLong getTentativePosition() {
+    return tentativePosition;
   }
 
   @Override
@@ -146,11 +158,14 @@ public final class GtidWatermark implements Closeable {
   }
 
   /** A hole alone is no skip: a delayed replica may be given an empty transaction in advance. */
-  private static GtidSet readRetrievedGtids(Session copy) throws IOException {
-    return GtidSet.parse(
-        copy.queryRows("SHOW REPLICA STATUS").stream()
-            .map(channel -> channel.get(RETRIEVED_GTID_SET_COLUMN))
-            .collect(Collectors.joining(",")));
+  private GtidSet addSkippedGtids(Session copy, GtidSet applied, GtidSet executed)
+      throws IOException {
+    if (!sql.equals(MysqlCopy.REPLAY_QUERY) || !applied.hasHoleIn(executed)) {
+      relay.clear();
+      return applied;
+    }
+    return applied.addSkippedGtids(
+        executed, relay.findUnskippedGtids(copy.queryRows("SHOW REPLICA STATUS"), applied));
   }
 
   private GtidSet readAppliedGtids(Session session) throws IOException {

@@ -85,6 +85,7 @@ final class MysqlCopyReader
   private final RowHasher hasher;
   private final ServerFollower follower;
   private final @Nullable GtidWatermark watermarks;
+  private final SurrogateKeyCheck surrogateKeys;
   private final Map<ShardId, Form> formsByShard = new HashMap<>();
   private final CopyScrub scrub;
   private final IndexRotation<IndexLookups.Index, byte[][]> rotation = new IndexRotation<>();
@@ -97,6 +98,7 @@ final class MysqlCopyReader
   MysqlCopyReader(MysqlCopy copy, RowHasher hasher) {
     this.copy = copy;
     this.hasher = hasher;
+    surrogateKeys = new SurrogateKeyCheck(copy.view().fields());
     follower = new ServerFollower(copy.server(), false, copy.budget(), copy.subsetsByShard());
     scrub = new CopyScrub(follower);
     watermarks = copy.watermarkQuery().map(GtidWatermark::new).orElse(null);
@@ -289,13 +291,14 @@ final class MysqlCopyReader
         CopyBatch.Shard shard = batch.getShard(table.getShard());
         Optional.ofNullable(formsByShard.get(table.getShard()))
             .ifPresent(form -> form.oversizedRows().addCondition(shard));
-        ShardProblem problem = findProblem(table).orElse(watermarkProblem);
+        ShardProblem problem = findProblem(session, table).orElse(watermarkProblem);
         if (problem != null) {
           shard.setProblem(problem);
         } else if (!isAtEnd) {
           shard.addCondition(new CopyCondition.Outdated());
         } else if (watermark != null) {
           shard.setWatermark(watermark);
+          requireNonNull(watermarks).getTentativePosition().ifPresent(shard::setTentativeWatermark);
         }
         rotation.getDamagedIndexes().stream()
             .filter(
@@ -320,14 +323,15 @@ final class MysqlCopyReader
     return lock::unlock;
   }
 
-  private Optional<ShardProblem> findProblem(FollowedTable table) {
-    return table.isExact()
-        ? requireNonNull(formsByShard.get(table.getShard()))
-            .columns()
-            .mismatch()
-            .map(ShardProblem::misconfigured)
-            .or(() -> scrub.findProblem(table.getShard()))
-        : Optional.of(table.describeProblem());
+  private Optional<ShardProblem> findProblem(Session session, FollowedTable table) throws IOException {
+    if (!table.isExact()) {
+      return Optional.of(table.describeProblem());
+    }
+    Optional<String> mismatch = requireNonNull(formsByShard.get(table.getShard())).columns().mismatch();
+    if (mismatch.isEmpty() && !sourceSchemas.containsKey(table.getShard())) {
+      mismatch = surrogateKeys.findProblem(session, table.findSchema().orElseThrow());
+    }
+    return mismatch.map(ShardProblem::misconfigured).or(() -> scrub.findProblem(table.getShard()));
   }
 
   private Form createForm(ShardId shard, TableSchema schema) {

@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql.copy;
 
+import java.util.List;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -19,6 +20,22 @@ record ColumnCatalog(Connection connection, long tableOid) {
           OR EXISTS (SELECT FROM regexp_matches(adbin::text, 'funcid ([0-9]+)', 'g') id
             JOIN pg_proc p ON p.oid = id[1]::oid WHERE provolatile <> 'i'))
       """;
+
+  private static final String UNIQUE_QUERY =
+      """
+      SELECT FROM pg_index
+      WHERE indrelid = ?::oid AND indisunique AND indnkeyatts = 1 AND indkey[0] <> ALL (?::int2[]) AND indkey[0] > 0
+      """;
+
+  /** Returns whether a column other than those of {@code columnNumbers} is unique by itself. */
+  boolean hasOtherUniqueColumn(List<Integer> columnNumbers) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(UNIQUE_QUERY)) {
+      statement.setLong(1, tableOid);
+      statement.setArray(2, connection.createArrayOf("int4", columnNumbers.toArray()));
+      ResultSet result = statement.executeQuery();
+      return result.next();
+    }
+  }
 
   boolean hasDroppedColumn() throws SQLException {
     return hasRow(DROPPED_QUERY, tableOid);

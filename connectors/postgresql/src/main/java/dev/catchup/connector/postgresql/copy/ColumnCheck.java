@@ -114,15 +114,20 @@ record ColumnCheck(
     return TEXT_CAST.matcher(FUNCTION_SCHEMA.matcher(expression).replaceAll("")).replaceAll("$1$2");
   }
 
-  /** A key that the copy numbers itself names no record, although it may agree for some time. */
+  /**
+   * A key that the copy numbers itself names no record, although it may agree for some time. If the
+   * source states no columns, the sign of one is another unique column that nothing compares.
+   */
   Optional<String> findSurrogateKey(List<Field> fields) throws SQLException {
     for (Column column : replaysDdl ? List.<Column>of() : copy.listKeyColumns()) {
       if (source.members().stream().noneMatch(each -> each.name().equalsIgnoreCase(column.name()))
           && fields.stream().noneMatch(field -> CopySelector.holdsField(column, field))
           && !source.keyNames().contains(column.memberName())
-          && catalog.hasComputedDefault(column.number())) {
+          && catalog.hasComputedDefault(column.number())
+          && (!source.members().isEmpty()
+              || catalog.hasOtherUniqueColumn(copy.columns().stream().map(Column::number).toList()))) {
         return Optional.of(
-            "%s generates its key column '%s', which the source lacks; set key_columns to the columns that hold the source's key"
+            "%s generates its key column '%s', which the source does not state; set key_columns to the columns that hold the source's key"
                 .formatted(copy.name(), column.name()));
       }
     }
