@@ -211,7 +211,8 @@ class ReplicaVerdictTest {
         "UPDATE progress SET gtids = GTID_SUBTRACT('%s', GTID_SUBTRACT('%s', '%s'))"
             .formatted(all, skipped, before));
 
-    waitForVerdict("users", verdict -> verdict.path("reason").asString("").equals("record_overdue"));
+    waitForVerdict(
+        "users", verdict -> verdict.path("reason").asString("").equals("record_overdue"));
     replica.executeSql("INSERT INTO users VALUES (4, 0)");
     waitUntilVerified("users", primary);
     assertNoFinding();

@@ -46,7 +46,9 @@ class SurrogateKeyTest {
             Set.of(0),
             Hashers.createRowHasher(new Projection(null, null, List.of()), 1))) {
       if (isRefused) {
-        assertThatIOException().isThrownBy(follower::readChanges).withMessageContaining("unique column code");
+        assertThatIOException()
+            .isThrownBy(follower::readChanges)
+            .withMessageContaining("unique column code");
       } else {
         assertThatCode(follower::readChanges).doesNotThrowAnyException();
       }

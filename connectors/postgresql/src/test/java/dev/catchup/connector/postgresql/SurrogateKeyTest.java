@@ -53,7 +53,9 @@ class SurrogateKeyTest {
             Set.of(0),
             Hashers.createRowHasher(new Projection(null, null, List.of()), 1))) {
       if (isRefused) {
-        assertThatIOException().isThrownBy(follower::readChanges).withMessageContaining("set key_columns");
+        assertThatIOException()
+            .isThrownBy(follower::readChanges)
+            .withMessageContaining("set key_columns");
       } else {
         assertThatCode(follower::readChanges).doesNotThrowAnyException();
       }

@@ -1,6 +1,5 @@
 package dev.catchup.connector.mysql.copy;
 
-import java.util.OptionalLong;
 import com.github.shyiko.mysql.binlog.network.ErrorCode;
 import com.github.shyiko.mysql.binlog.network.ServerException;
 import dev.catchup.connector.mysql.binlog.GtidSet;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +95,8 @@ public final class GtidWatermark implements Closeable {
       }
       tentativePosition =
           !sql.equals(MysqlCopy.REPLAY_QUERY) && applied.hasHoleIn(executed)
-              ? OptionalLong.of(order.countAppliedPrefix(applied.addSkippedGtids(executed, applied)))
+              ? OptionalLong.of(
+                  order.countAppliedPrefix(applied.addSkippedGtids(executed, applied)))
               : OptionalLong.empty();
       return Watermark.of(order.countAppliedPrefix(applied));
     } catch (IOException e) {

@@ -323,11 +323,13 @@ final class MysqlCopyReader
     return lock::unlock;
   }
 
-  private Optional<ShardProblem> findProblem(Session session, FollowedTable table) throws IOException {
+  private Optional<ShardProblem> findProblem(Session session, FollowedTable table)
+      throws IOException {
     if (!table.isExact()) {
       return Optional.of(table.describeProblem());
     }
-    Optional<String> mismatch = requireNonNull(formsByShard.get(table.getShard())).columns().mismatch();
+    Optional<String> mismatch =
+        requireNonNull(formsByShard.get(table.getShard())).columns().mismatch();
     if (mismatch.isEmpty() && !sourceSchemas.containsKey(table.getShard())) {
       mismatch = surrogateKeys.findProblem(session, table.findSchema().orElseThrow());
     }

@@ -1,10 +1,10 @@
 package dev.catchup.connector.postgresql.copy;
 
-import java.util.List;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 
 /** Answers, on demand, what only a difference in columns makes relevant about one table. */
 record ColumnCatalog(Connection connection, long tableOid) {

@@ -125,7 +125,8 @@ record ColumnCheck(
           && !source.keyNames().contains(column.memberName())
           && catalog.hasComputedDefault(column.number())
           && (!source.members().isEmpty()
-              || catalog.hasOtherUniqueColumn(copy.columns().stream().map(Column::number).toList()))) {
+              || catalog.hasOtherUniqueColumn(
+                  copy.columns().stream().map(Column::number).toList()))) {
         return Optional.of(
             "%s generates its key column '%s', which the source does not state; set key_columns to the columns that hold the source's key"
                 .formatted(copy.name(), column.name()));

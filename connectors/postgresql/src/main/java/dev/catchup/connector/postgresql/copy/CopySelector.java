@@ -127,7 +127,9 @@ final class CopySelector implements TableSchema.Selector {
             shardSchema, schema, catalog, !fields.isEmpty(), optionalFields, watermark, replaysDdl);
     Optional<String> problem =
         check.findProblem(hasher).or(() -> check.findUncomparedColumn(getColumnNames()));
-    if (problem.isEmpty() && declaredLayout.isKeyStoredId() && !(shardSchema.members().isEmpty() && fields.isEmpty())) {
+    if (problem.isEmpty()
+        && declaredLayout.isKeyStoredId()
+        && !(shardSchema.members().isEmpty() && fields.isEmpty())) {
       problem = check.findSurrogateKey(fields);
     }
     return problem.isPresent() ? problem : check.findFieldProblem(fields);

@@ -1,13 +1,13 @@
 package dev.catchup.connector.support.value;
 
-import java.util.regex.Pattern;
-import java.math.BigDecimal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Converts the text form of a copy's value to that of the source's type, where they differ. */
 public interface ValueConversion {
