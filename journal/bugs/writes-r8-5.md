@@ -3,7 +3,7 @@
 - IDs: writes-r8-5
 - Severity: B
 - Status: fixed
-- Test: `RowFormTest.spellsKeyAsTheSourceDoes`
+- Test: `RowFormTest.parsesMoneyThatIsStoredAsText`
 - Cases: `money-as-text`
 
 Found by a model-run test of a2357e25; 04327ffc has it too.

@@ -122,8 +122,7 @@ class RowFormTest {
           bigint | double precision | 1e+15 | 1000000000000000
           double precision | numeric | 0.00001 | 1e-05
           money | numeric | -1234.5 | -$1,234.50
-          money | text | -1.234,50 € | -$1,234.50
-          money | text | ($1,234.50) | -$1,234.50
+          money | text | -$1,234.50 | -$1,234.50
           money | text | 1234.5 | $1,234.50
           """)
   void spellsKeyAsTheSourceDoes(String sourceType, String copyType, String value, String key)
@@ -169,6 +168,29 @@ class RowFormTest {
     }
     assertThat(typesWithoutExpression)
         .containsExactly("json", "numeric[]", "double precision[]", "jsonb[]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          text | $1,234.50 | 1234.50
+          text | -1.234,50 € | -1234.50
+          text | ($1,234.50) | -1234.50
+          text | $1,234.5x | "$1,234.5x"
+          text[] | {"$1,234.50",$0.01} | [1234.50,0.01]
+          """)
+  void parsesMoneyThatIsStoredAsText(String copyType, String value, String expectedJson)
+      throws Exception {
+    server.executeSql("DROP TABLE IF EXISTS copy", "CREATE TABLE copy (a %s)".formatted(copyType));
+    Column column =
+        SchemaReader.readUnpublishedSchema(connection, "copy")
+            .columns()
+            .getFirst()
+            .withSourceForm("a", copyType.replace("text", "money"));
+
+    assertThat(JsonEncoder.encodeValue(column, value.getBytes(UTF_8))).isEqualTo(expectedJson);
   }
 
   private List<String> listKeys(TableSchema schema) throws Exception {
