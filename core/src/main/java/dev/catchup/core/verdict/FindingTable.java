@@ -1,5 +1,6 @@
 package dev.catchup.core.verdict;
 
+import java.util.function.Predicate;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.core.command.Command;
@@ -204,9 +205,18 @@ final class FindingTable {
   }
 
   List<Finding> listOpenFindings() {
-    List<Finding> all = new ArrayList<>();
-    sortedFindings.values().forEach(findings -> all.addAll(findings.listFindings()));
-    return all;
+    return listOpenFindings(_ -> true);
+  }
+
+  List<Finding> listOpenFindings(Predicate<ViewShard> filter) {
+    List<Finding> selected = new ArrayList<>();
+    sortedFindings.forEach(
+        (viewShard, findings) -> {
+          if (filter.test(viewShard)) {
+            selected.addAll(findings.listFindings());
+          }
+        });
+    return selected;
   }
 
   List<ClosedFinding> listClosedFindings() {

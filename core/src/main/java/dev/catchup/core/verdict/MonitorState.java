@@ -401,6 +401,11 @@ public final class MonitorState {
     return replicated.getFindings().listOpenFindings();
   }
 
+  /** Takes no time for the findings of the view-shards that do not pass {@code filter}. */
+  public List<Finding> listOpenFindings(Predicate<ViewShard> filter) {
+    return replicated.getFindings().listOpenFindings(filter);
+  }
+
   public List<Finding> listOpenFindings(ViewShard viewShard) {
     return replicated.getFindings().getOpenFindings(viewShard);
   }

@@ -1,5 +1,6 @@
 package dev.catchup.core.verdict;
 
+import java.util.ArrayList;
 import static dev.catchup.core.verdict.MonitorFixture.OWNER;
 import static dev.catchup.core.verdict.MonitorFixture.buildResult;
 import static dev.catchup.core.verdict.MonitorFixture.createGap;
@@ -153,6 +154,19 @@ class FloodPlanningTest {
     assertThat(monitor.planBatch().orElseThrow().commands())
         .filteredOn(Command.CloseFinding.class::isInstance)
         .hasSizeGreaterThan(3_900);
+  }
+
+  @Test
+  void listsTheFindingsOfOneViewWithoutVisitingThoseOfAnother() {
+    MonitorFixture monitor = createFloodedMonitor();
+    monitor.recordReport(OWNER, createReport(LONE, buildResult(1, 1, createGap(-1, 7)).build(), 0));
+    monitor.commitBatches();
+    List<ViewShard> tested = new ArrayList<>();
+
+    assertThat(monitor.state.listOpenFindings(each -> tested.add(each) && each.equals(LONE)))
+        .extracting(Finding::viewShard)
+        .containsExactly(LONE);
+    assertThat(tested).hasSize(SHARD_COUNT + 1);
   }
 
   /** Returns a leader that has yet to commit the findings of every shard of one view. */

@@ -1,5 +1,6 @@
 package dev.catchup.monitor.operator;
 
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.finding.Annotation;
 import dev.catchup.core.finding.ClosedFinding;
 import dev.catchup.core.finding.Finding;
@@ -16,8 +17,8 @@ public record FindingEntry(
     Finding finding, @Nullable ClosedFinding closure, Annotation annotation) {
   private static final int MAX_LISTED_SUCCESSOR_COUNT = 20;
 
-  public static Stream<FindingEntry> streamOpen(MonitorState state) {
-    return state.listOpenFindings().stream()
+  public static Stream<FindingEntry> streamOpen(MonitorState state, Predicate<ViewShard> filter) {
+    return state.listOpenFindings(filter).stream()
         .map(finding -> new FindingEntry(finding, null, state.getAnnotation(finding.id())));
   }
 
@@ -61,7 +62,7 @@ public record FindingEntry(
 
   public static Optional<FindingEntry> findById(MonitorState state, long id) {
     Predicate<FindingEntry> hasId = entry -> entry.finding().id() == id;
-    return streamOpen(state)
+    return streamOpen(state, _ -> true)
         .filter(hasId)
         .findFirst()
         .or(() -> streamClosed(state).filter(hasId).findFirst());

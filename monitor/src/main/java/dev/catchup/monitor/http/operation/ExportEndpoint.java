@@ -125,9 +125,7 @@ record ExportEndpoint(OperatorContext operator) implements BlockingService.Handl
     if (problems.isEmpty() && !operator.state().read(state -> state.hasViewShard(filter))) {
       throw query.createNoMatchError();
     }
-    return operator.state().read(MonitorState::listOpenFindings).stream()
-        .filter(finding -> filter.test(finding.viewShard()))
-        .toList();
+    return operator.state().read(state -> state.listOpenFindings(filter));
   }
 
   private static void writeChunk(HttpResponseWriter stream, Consumer<ByteArrayOutputStream> encoder)

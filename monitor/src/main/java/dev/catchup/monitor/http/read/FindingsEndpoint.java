@@ -152,11 +152,11 @@ public record FindingsEndpoint(ApiContext api, JsonStreams streams) implements H
                 Stream.concat(
                         stateFilter == StateFilter.CLOSED
                             ? Stream.empty()
-                            : FindingEntry.streamOpen(state),
+                            : FindingEntry.streamOpen(state, filter),
                         stateFilter == StateFilter.OPEN
                             ? Stream.empty()
-                            : FindingEntry.streamClosed(state))
-                    .filter(row -> filter.test(row.finding().viewShard()))
+                            : FindingEntry.streamClosed(state)
+                    .filter(row -> filter.test(row.finding().viewShard())))
                     .toList());
   }
 }
