@@ -1,5 +1,6 @@
 package dev.catchup.monitor.state;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.catchup.core.command.Batch;
@@ -36,7 +37,7 @@ import java.util.function.Function;
 
 /** Guards the {@link MonitorState} for the threads of one monitor, and applies the log to it. */
 public final class SharedState implements ReplicatedLog.Applier, ReplicatedLog.RecoveryTarget {
-  private static final int SLICE_SIZE = 1024;
+  @VisibleForTesting static final int SLICE_SIZE = 1024;
 
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
   private final MonitorState state;

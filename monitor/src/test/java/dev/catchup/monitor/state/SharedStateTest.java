@@ -21,7 +21,7 @@ class SharedStateTest {
   @Test
   void statesNoQuorumForTheRestOfAListingAfterTheLogIsReset() throws IOException {
     Map<ViewShard, String> owners =
-        IntStream.range(0, 600)
+        IntStream.range(0, 2 * SharedState.SLICE_SIZE + 1)
             .boxed()
             .collect(Collectors.toMap(shard -> new ViewShard("search", shard), _ -> "copy-0"));
     SharedState state =
