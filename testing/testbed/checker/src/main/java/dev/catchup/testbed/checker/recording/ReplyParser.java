@@ -10,7 +10,13 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -23,27 +29,31 @@ final class ReplyParser {
   private final WallClockOrigin origin;
   private final List<String> viewNames;
 
-  record StatusJson(List<VerdictJson> verdicts) {}
+  /** Most findings of a reply are known, and the recording would otherwise keep each many times. */
+  private final Map<Finding, Finding> knownFindings = new ConcurrentHashMap<>();
 
-  record SourceJson(@Nullable Long position, @Nullable String time) {}
+  // No records: Jackson adapts a method handle for each call of a record's constructor.
 
-  record VerdictJson(
-      String view,
-      int shard,
-      Status status,
-      @Nullable String reason,
-      @Nullable String host,
-      @Nullable Double ageSeconds,
-      @Nullable SourceJson source,
-      @Nullable Long watermark,
-      @Nullable Long verifiedPosition,
-      @Nullable Double lagSeconds,
-      @Nullable String storageCheckedAt,
-      List<FindingJson> findings) {}
+  static final class SourceJson {
+    public @Nullable Long position;
+    public @Nullable String time;
+  }
 
-  record FindingsJson(List<FindingJson> findings) {}
+  static final class VerdictJson {
+    public @Nullable String view;
+    public @Nullable Integer shard;
+    public @Nullable Status status;
+    public @Nullable String reason;
+    public @Nullable String host;
+    public @Nullable Double ageSeconds;
+    public @Nullable SourceJson source;
+    public @Nullable Long watermark;
+    public @Nullable Long verifiedPosition;
+    public @Nullable Double lagSeconds;
+    public @Nullable String storageCheckedAt;
+    public @Nullable List<FindingJson> findings;
+  }
 
-  /** Not a record: Jackson adapts a method handle for each call of a record's constructor. */
   static final class FindingJson {
     public @Nullable String view;
     public @Nullable Integer shard;
@@ -75,28 +85,64 @@ final class ReplyParser {
   List<@Nullable Verdict> parseStatus(InputStream body) {
     List<@Nullable Verdict> verdicts =
         new ArrayList<>(Collections.<@Nullable Verdict>nCopies(spec.countViewShards(), null));
-    for (VerdictJson json : MAPPER.readValue(body, StatusJson.class).verdicts()) {
-      verdicts.set(findViewShard(json.view(), json.shard()), convertVerdict(json));
-    }
+    Map<String, Long> times = new HashMap<>();
+    forEachElement(
+        body,
+        "verdicts",
+        VerdictJson.class,
+        json -> verdicts.set(findViewShard(json.view, json.shard), convertVerdict(json, times)));
     return verdicts;
   }
 
   Verdict parseVerdict(InputStream body) {
-    return convertVerdict(MAPPER.readValue(body, VerdictJson.class));
+    return convertVerdict(MAPPER.readValue(body, VerdictJson.class), new HashMap<>());
   }
 
   Map<Integer, List<Finding>> parseFindings(InputStream body) {
     Map<Integer, List<Finding>> findings = new HashMap<>();
-    for (FindingJson json : MAPPER.readValue(body, FindingsJson.class).findings()) {
-      int viewShard =
-          findViewShard(requireNonNull(json.view, "view"), requireNonNull(json.shard, "shard"));
-      findings.computeIfAbsent(viewShard, _ -> new ArrayList<>()).add(json.toFinding());
-    }
+    forEachElement(
+        body,
+        "findings",
+        FindingJson.class,
+        json ->
+            findings
+                .computeIfAbsent(findViewShard(json.view, json.shard), _ -> new ArrayList<>())
+                .add(convertFinding(json)));
     return findings;
   }
 
-  private int findViewShard(String view, int shard) {
-    int viewIndex = viewNames.indexOf(view);
+  /** Reads the array {@code name} one element at a time, so that the collector copies none. */
+  private static <T> void forEachElement(
+      InputStream body, String name, Class<T> type, Consumer<T> consumer) {
+    ObjectReader reader =
+        MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    boolean hasArray = false;
+    try (JsonParser parser = MAPPER.createParser(body)) {
+      parser.nextToken();
+      for (String property = parser.nextName(); property != null; property = parser.nextName()) {
+        if (parser.nextToken() == JsonToken.START_ARRAY && property.equals(name)) {
+          hasArray = true;
+          while (parser.nextToken() != JsonToken.END_ARRAY) {
+            T element = reader.readValue(parser);
+            consumer.accept(element);
+          }
+        } else {
+          parser.skipChildren();
+        }
+      }
+      if (!hasArray || parser.nextToken() != null) {
+        throw new IllegalArgumentException("reply is not one object with the array " + name);
+      }
+    }
+  }
+
+  private Finding convertFinding(FindingJson json) {
+    return knownFindings.computeIfAbsent(json.toFinding(), finding -> finding);
+  }
+
+  private int findViewShard(@Nullable String view, @Nullable Integer number) {
+    int viewIndex = viewNames.indexOf(requireNonNull(view, "view"));
+    int shard = requireNonNull(number, "shard");
     if (viewIndex < 0 || shard < 0 || shard >= spec.shardCount()) {
       throw new IllegalArgumentException(
           "reply names a view-shard outside the run: view=" + view + ", shard=" + shard);
@@ -104,21 +150,22 @@ final class ReplyParser {
     return viewIndex * spec.shardCount() + shard;
   }
 
-  private Verdict convertVerdict(VerdictJson json) {
-    SourceJson source = json.source() == null ? new SourceJson(null, null) : json.source();
+  /** {@code times} has the instants that are converted already; those of a listing repeat. */
+  private Verdict convertVerdict(VerdictJson json, Map<String, Long> times) {
+    SourceJson source = json.source == null ? new SourceJson() : json.source;
     return new Verdict(
         new Verdict.Outcome(
-            json.status(),
-            json.reason(),
-            json.host(),
-            json.findings().stream().map(FindingJson::toFinding).toList()),
-        convertSeconds(json.ageSeconds()),
-        convertPosition(source.position()),
-        convertInstant(source.time()),
-        convertPosition(json.watermark()),
-        convertPosition(json.verifiedPosition()),
-        convertSeconds(json.lagSeconds()),
-        convertInstant(json.storageCheckedAt()));
+            requireNonNull(json.status, "status"),
+            json.reason,
+            json.host,
+            requireNonNull(json.findings, "findings").stream().map(this::convertFinding).toList()),
+        convertSeconds(json.ageSeconds),
+        convertPosition(source.position),
+        convertInstant(source.time, times),
+        convertPosition(json.watermark),
+        convertPosition(json.verifiedPosition),
+        convertSeconds(json.lagSeconds),
+        convertInstant(json.storageCheckedAt, times));
   }
 
   private static long convertSeconds(@Nullable Double seconds) {
@@ -129,9 +176,10 @@ final class ReplyParser {
     return position == null ? Verdict.NONE : position;
   }
 
-  private long convertInstant(@Nullable String instant) {
+  private long convertInstant(@Nullable String instant, Map<String, Long> times) {
     return instant == null
         ? Verdict.NONE
-        : origin.convertToMonotonic(Instant.parse(instant).toEpochMilli());
+        : times.computeIfAbsent(
+            instant, text -> origin.convertToMonotonic(Instant.parse(text).toEpochMilli()));
   }
 }
