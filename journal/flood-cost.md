@@ -39,6 +39,23 @@ These counts are each change's own gain; tests assert most of them. Times were m
 The costs: under constant change, a follower learns of a failure up to 200 ms later. A lost offer is repeated after up to 2 s. A copy agent that loses its disk
 continues from positions that are up to 60 s old, if all its gaps were findings. Each response takes one more thread switch.
 
+## On 15 machines
+
+One run of each commit, with TLS. In the first, the coordinator lost 58% of its time to its host, and a [stalled lookup of compaction](bugs/scale-r7-4.md) left source agents behind. The second also has the fixes of that and
+of narrowing, so only the last three rows are owed mainly to the changes above.
+
+| | `cd824ea6` | `8c51d7ff` |
+|---|---|---|
+| Outcome | Failed: 26,322 late, 19,267 closed late | Passed |
+| Skips, p50 / p99 / max (s); the limit is 45 | 54.3 / 86.2 / never | 46.3 / 47.4 / 48.9 |
+| Lone faults, p50 / p99 / max (s) | 5.5 / 35.0 / 53.5 | 0.64 / 1.60 / 2.02 |
+| Fresh (%) | 15.9 | 100.000 |
+| Sent by copy agents (GB) | 12.5 | 2.5 |
+| CPU seconds of the `reports` threads | 243 | 63 |
+| Of the monitors' gRPC threads and collectors; of the proposer | 282; 35 | 98; 13 |
+
+The monitors now send 21.7 GB to the testbed's clients, which ask for every open finding eight times per second. That takes the list threads 100 CPU seconds.
+
 ## On four cores
 
 600 shards, 2,000 writes/s, 600 queries/s, 14,400 skips and 230 lone faults, with three monitors and without a node failure. That saturates four cores, as the full size does 32. The nodes have only

@@ -1,6 +1,5 @@
 package dev.catchup.core.verdict;
 
-import java.util.ArrayList;
 import static dev.catchup.core.verdict.MonitorFixture.OWNER;
 import static dev.catchup.core.verdict.MonitorFixture.buildResult;
 import static dev.catchup.core.verdict.MonitorFixture.createGap;
@@ -16,6 +15,7 @@ import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.Adoption;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapSummary;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package dev.catchup.monitor.operator;
 
-import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.finding.Annotation;
 import dev.catchup.core.finding.ClosedFinding;
 import dev.catchup.core.finding.Finding;
 import dev.catchup.core.finding.Resolution;
+import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.verdict.MonitorState;
 import java.util.List;
 import java.util.Optional;

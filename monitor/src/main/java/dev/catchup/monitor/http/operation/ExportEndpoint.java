@@ -13,7 +13,6 @@ import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.catchup.core.finding.Finding;
 import dev.catchup.core.inventory.ViewShard;
-import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.monitor.http.format.ExportFormat;
 import dev.catchup.monitor.http.read.FindingsEndpoint;
 import dev.catchup.monitor.http.support.ApiException;

@@ -156,7 +156,7 @@ public record FindingsEndpoint(ApiContext api, JsonStreams streams) implements H
                         stateFilter == StateFilter.OPEN
                             ? Stream.empty()
                             : FindingEntry.streamClosed(state)
-                    .filter(row -> filter.test(row.finding().viewShard())))
+                                .filter(row -> filter.test(row.finding().viewShard())))
                     .toList());
   }
 }
