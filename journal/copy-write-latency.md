@@ -96,6 +96,11 @@ A pass that a verdict is waiting for uses the largest reads. Where the period ne
 | `subscriber_latency.py --rate 2000`, before; one core for each server | +6.6%, control 17.5%; the agent's backends took 0.09 cores |
 | `--rate 1000`, with short reads | +6.9%, control 4.7%; 0.16 cores. In both runs the primary's one core made most of the p99, also the reference's |
 | `bench copy --writer-latency --sync`, 4b77ffc4, load 35 | p99 of 1,864 µs with the agent: 2,796 during scrubs, 1,621 and 1,835 between them, and 1,464 stopped |
+| The same, ea683bf3, load 27 | 2,966: 3,080 during scrubs, 2,888 and 2,982 between them, and 1,251 stopped |
+| Again, load 20 | 1,530: 1,132 during scrubs, 1,642 and 1,545 between them, and 1,226 stopped |
+
+With the pauses, a scrub no longer stands out from the time between scrubs. But in all three runs the last 20 s, with the agent stopped, had the lowest or nearly the lowest p99.
+That window is not paired, and the agent shared the writer's four cores. Whether following the WAL costs the writer is open.
 
 The subscriber's benchmark no longer stops the agent, which distorted the scrub's schedule. A second subscriber is the reference for the same writes.
 
