@@ -19,5 +19,7 @@ Listed by a model-run review of 04327ffc.
 **Second partial fix.** MySQL's default period was an hour for any size. It now follows the size, as PostgreSQL's does: 40 s up to 10 MiB, and an hour from 900 MiB on. So a reader's re-reads average at most 256 KiB/s,
 or what they did before. A declared `scrub_period` and the time after which a re-read is overdue are unchanged.
 
+The effect of these re-reads on write latency was not measured.
+
 **Counters, by reasoning only.** `Innodb_rows_updated` and its siblings need no grant, but are sums over the server. They count open and rolled-back transactions and cascades, none of which the binlog has, so on a busy server they
 would always differ from it. They name no table either, and a re-read of all tables at the read budget is what the period already stands for.

@@ -23,6 +23,10 @@ A miss makes the table `UNKNOWN` (`copy_unreadable`), with the index and the rem
 
 PostgreSQL has no hint, so the plan is read first. A wrong guess: that equality on all key columns selects that index. With the primary key among them the planner takes the primary key, so shorter prefixes are tried too.
 
+**Cost.** Measured once, by the client, with cached pages on a busy machine: a slice took 6 to 26 ms on PostgreSQL (500,000 rows; an integer and a text index) and 5 to 7 ms on MySQL (10,000 rows). So a pass of a copy
+adds about 60 and 25 ms. Its effect on write latency, and the cost with cold pages, were not measured. MySQL also needs a login for each pass, unless no table has a secondary index; the first version listed the
+indexes even then, which a test of the scrub's query count refused.
+
 **What remains.**
 
 - One damaged entry among 2M rows with two indexes is reached within about 490 passes, or 5 hours. Damage to many entries is found sooner. A restart of the agent begins at the first row again, and forgets a miss.
