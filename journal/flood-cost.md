@@ -33,6 +33,8 @@ A reader that once missed the lock queued behind every waiting writer, and each 
 | Responses while findings change, each of which visits all view-shards | 60 per second and agent | 30 | `e6b33803` |
 | Backups for a restarted agent | In every request | At most twice per second | `c8ee2fa0` |
 | Findings that the leader compares for one new one | All of its view-shard, four times | The changed ones | `070acb06` |
+| A request for the findings of one view | Every open finding, under the lock | Each view-shard with findings once | `69b3ee31` |
+| The testbed's memory, on four cores | 1,174 MB resident | 870 MB: it parses one element at a time, and shares equal findings | `0d2e674d` |
 
 These counts are each change's own gain; tests assert most of them. Times were measured only for the changes together.
 
@@ -61,16 +63,17 @@ The monitors now send 21.7 GB to the testbed's clients, which ask for every open
 600 shards, 2,000 writes/s, 600 queries/s, 14,400 skips and 230 lone faults, with three monitors and without a node failure. That saturates four cores, as the full size does 32. The nodes have only
 the C1 compiler, and other work loaded the rest of the machine to a varying degree, so compare the times roughly.
 
-| | `cd824ea6` | Through `087db19a` | `e21ed1d4` |
-|---|---|---|---|
-| Skips, p50 / max (s) | 49.7 / 53.7 | 48.0 / 53.0 | 46.2 / 48.9 |
-| Lone faults, p50 / p99 (s) | 2.63 / 4.68 | 1.32 / 3.96 | 0.63 / 1.64 |
-| Fresh (%) | 99.996 | 100 | 100 |
-| Status listing, highest p50 of 10 s (ms) | 1,014 | 598 | 332 |
-| Sent by copy agents (MB) | 406 | 258 | 270 |
-| CPU seconds: copy agents, monitors, runner | 92, 116, 110 | 98, 127, 84 | 93, 126, 82 |
+| One run each; all passed | `cd824ea6` | Through `087db19a` | `e21ed1d4` | `0d2e674d` |
+|---|---|---|---|---|
+| Skips, p50 / max (s) | 49.7 / 53.7 | 48.0 / 53.0 | 46.2 / 48.9 | 46.8 / 51.4 |
+| Lone faults, p50 / p99 (s) | 2.63 / 4.68 | 1.32 / 3.96 | 0.63 / 1.64 | 0.56 / 3.25 |
+| Fresh (%) | 99.996 | 100 | 100 | 100 |
+| Status listing, highest p50 of 10 s (ms) | 1,014 | 598 | 332 | 525 |
+| Sent by copy agents (MB) | 406 | 258 | 270 | 262 |
+| CPU seconds: copy agents, monitors, runner | 92, 116, 110 | 98, 127, 84 | 93, 126, 82 | 87, 117, 76 |
 
-The monitors served a fifth more bytes, because fewer polls were skipped.
+**The last run misses the targets of 50 s and 2 s.** While its gaps were being confirmed, the runner's threads waited for a core eight times as long as they ran, against five to seven times in the run before.
+The last two columns also have other changes to the agents. The monitors served a fifth more bytes, because fewer polls were skipped.
 
 **A wrong guess:** that the deltas would cut the copy agents' CPU time. It stayed the same here. A likely reason is that the freed threads answer more often, so fewer results are merged.
 The first changes also left the leader as the bottleneck: with C2 and a flight recording on the same four cores, its two HTTP threads were parked on the lock for 42 s of 60, and those of the followers for 4 to 5 s.
@@ -81,7 +84,7 @@ That run failed, with 99.5% fresh and lone faults at 7.5 s, and led to `070acb06
 | Option | Estimate | Why not |
 |---|---|---|
 | Groups dated by the monitor's cursor, like their details | 11 bytes for each instead of 3 | A monitor that lacks one could not use the result at all. State on the stream cannot be incomplete |
-| Compressed backups | A third of the size, for about as much CPU time as sending them takes | They are most of a flood's remaining bytes, 9 MB/s at full size while gaps age, and no bottleneck |
+| Compressed backups | A third of the size, for about twice the CPU time that it saves | They are most of a flood's remaining bytes, 9 MB/s at full size while gaps age, and no bottleneck |
 | Responses with only the urgent view-shards | A third of the `reports` threads' time, at 1,500 view-shards per agent | A second kind of response, for a density that a fleet of 600 hosts does not have |
 | A cache of each finding's JSON | Half of a listing's time | 400 bytes of heap per finding |
 | Planning under the shared lock | No query would wait for it | The planner's state would need a lock of its own, and it now has less to do |

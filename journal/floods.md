@@ -1,5 +1,7 @@
 # A million gaps in one shard
 
+[A flood in every shard](flood-cost.md) is another case.
+
 **Problem.** `large-shard.yaml` failed the check for fresh verdicts. A round judged every gap again under the shard's
 lock, at several cache misses each. Beyond half a million gaps that took over 3 s, so ingestion stopped and the other
 views were refused. A flight recording ruled out the collector: its longest pause was 0.3 s.

@@ -18,3 +18,6 @@ Found by model-run runs of `ledgerfield.yaml`, alternately on two commits, on on
 
 All kinds of finding were delayed alike while verdicts stayed fresh. That suggests a slow commit of the monitors, which share their disk
 with every store. [Later runs](../store-stalls.md#at-full-size) measured such commits of up to 3 s, and a slowest skip of 50 s.
+
+A saturated machine also delayed commits in another way: threads [queued for the monitor's lock](../flood-cost.md#whose-requests-failed), and the leader's call waited for a store's loop once per offer.
+Both are fixed. `ledgerfield.yaml` has not been run on one machine since, so whether they caused this is not shown.
