@@ -100,7 +100,7 @@ with unchanged content out of its replies, so it now states that time with the k
 
 **The benchmark does not show that gain, and the target is still missed.** With this change and the parking of pending keys, four runs at a load of 116 to 450 took 70, 71, 82 and 90 s. Their slowest rounds took 22 to 38 s, and each
 total is that round plus 47 to 52 s. In the one traced run, that was the first round. Its 80 skipped keys were named 45 s after its end, and the other 233 five seconds later. So its duration was not credited to the ages,
-and I have not found why. There is no run on a quiet machine.
+and I had not found why; [L31](bugs/L31.md) has the cause, and a run on quiet cores.
 
 ## Not done
 

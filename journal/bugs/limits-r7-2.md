@@ -2,9 +2,9 @@
 
 - IDs: limits-r7-2
 - Severity: C
-- Status: open, partly fixed
-- Test: `SlowNarrowingTest`
-- Cases: `large-copy-at-one-position`
+- Status: fixed
+- Test: `NarrowingCostTest`, `SlowNarrowingTest`, `GapFloodTest.coversLossBeyondKeyLimitWithoutTimeoutUnderContiguousWatermark`
+- Cases: none
 
 Found by a model-run test of 04327ffc.
 
@@ -16,7 +16,5 @@ Found by a model-run test of 04327ffc.
 
 ## Fix
 
-Narrowing now always descends to its first listing of records, and its second counts from there. So each round makes progress.
-`truncated-large-copy` was `MISSING` after 57 s, in one run on four cores that also ran two test suites.
-
-Still open: each round starts at the root, at the cost of a full scan for each level. `large-copy-at-one-position` was not run again.
+A first fix let each round descend to its first listing. `truncated-large-copy` was then `MISSING` after 57 s on four busy cores, and each round still began at the root.
+Narrowing now [descends through key IDs](../large-losses.md), and continues between rounds.

@@ -2,9 +2,9 @@
 
 - IDs: limits-r7-9
 - Severity: C
-- Status: open
-- Test: its cases, which are expected to fail
-- Cases: `records-behind-open-transaction`
+- Status: fixed
+- Test: `PendingEntriesTest`
+- Cases: none
 
 Found by a model-run test of 04327ffc.
 
@@ -13,3 +13,11 @@ Found by a model-run test of 04327ffc.
 - **Promise:** P2
 - **Repeats:** 3/3; 2/2
 - **Cause:** `PendingEntries.java:35,92`: beyond the limit, a pending entry may explain any record. Read
+
+## Fix
+
+Entries beyond the 100,000 are summarized by key, off the heap: the last position, and a 64-bit Bloom filter of the fingerprints in which an absence has its own bit.
+A key without a pending entry is decided as ever. One with a pending write is undecidable only for content that it may yield.
+This costs about 45 bytes per key until the head passes it. A table by (key, fingerprint) would be exact, but would grow with the log.
+
+The shared copies' key listing still says that it may omit keys beyond the 100,000, so such a copy waits for the transaction.
