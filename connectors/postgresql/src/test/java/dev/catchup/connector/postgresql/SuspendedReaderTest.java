@@ -11,6 +11,7 @@ import dev.catchup.connector.postgresql.source.PostgresSource;
 import dev.catchup.connector.postgresql.source.PostgresSourceReader;
 import dev.catchup.spi.source.ResumePoint;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -126,6 +127,25 @@ class SuspendedReaderTest {
     updateRow();
 
     assertThat(resumeStandby(lastHead)).containsExactly(formatEntry(3));
+  }
+
+  /** Thousands of tables resume together, and none has a verdict before the last one. */
+  @ParameterizedTest
+  @CsvSource({"SELECT 1, 0", "ALTER TABLE t SET (fillfactor = 90), 1"})
+  void readsTheSchemaAtAResumptionOnlyAfterDdl(String statement, int expectedCount)
+      throws Exception {
+    suspendStandby(DURABLE_LIMIT);
+    ResumePoint lastHead = writeRow();
+    peer.close();
+    server.executeSql(statement);
+    server.setParameter("log_statement", "all");
+    long formerCount = countColumnQueries();
+
+    resumeStandby(lastHead);
+
+    long count = countColumnQueries() - formerCount;
+    server.setParameter("log_statement", "none");
+    assertThat(count).isEqualTo(expectedCount);
   }
 
   @Test
@@ -257,6 +277,12 @@ class SuspendedReaderTest {
   private ResumePoint writeRow() throws SQLException {
     updateRow();
     return peerSink.readToHead(peer, 0).getResumePoint();
+  }
+
+  private static long countColumnQueries() throws IOException {
+    return Files.readAllLines(server.getDataDirectory().resolveSibling("log")).stream()
+        .filter(line -> line.contains("attmissingval, '')"))
+        .count();
   }
 
   private void updateRow() throws SQLException {

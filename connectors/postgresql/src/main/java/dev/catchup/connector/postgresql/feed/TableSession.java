@@ -16,9 +16,10 @@ public final class TableSession {
   private final TableLocation table;
   private final TableSchema.Selector selector;
   private final boolean isBackfill;
+  private final SchemaCache cache;
 
   public TableSession(ServerSession server, TableLocation table, TableSchema.Selector selector) {
-    this(server, table, selector, false);
+    this(server, table, selector, false, new SchemaCache());
   }
 
   /** {@code isBackfill} permits another session of the same table. */
@@ -26,7 +27,9 @@ public final class TableSession {
       ServerSession server,
       TableLocation table,
       TableSchema.Selector selector,
-      boolean isBackfill) {
+      boolean isBackfill,
+      SchemaCache cache) {
+    this.cache = cache;
     this.isBackfill = isBackfill;
     this.server = server;
     this.table = table;
@@ -70,10 +73,16 @@ public final class TableSession {
   }
 
   public TableSchema readSchema(String preferredPublication) throws SQLException, IOException {
-    return selector.selectColumns(
-        table
-            .spellKeys(SchemaReader.readSchema(getConnection(), table.name(), preferredPublication))
-            .readExpressions(getConnection()));
+    String serverId = server.getSystemId() + "/" + server.getSettings().databaseId();
+    TableSchema schema = cache.findSchema(serverId, preferredPublication).orElse(null);
+    if (schema == null) {
+      schema =
+          table
+              .spellKeys(SchemaReader.readSchema(getConnection(), table.name(), preferredPublication))
+              .readExpressions(getConnection());
+      cache.putSchema(serverId, schema);
+    }
+    return selector.selectColumns(schema);
   }
 
   /** Reads the schema under the feed's publication, which the first call of a session chooses. */

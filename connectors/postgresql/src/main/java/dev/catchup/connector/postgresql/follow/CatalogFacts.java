@@ -25,7 +25,7 @@ public record CatalogFacts(Map<Long, Long> digestsByOid) {
 
   /**
    * A relation can leave its parent or its published schema and return within one transaction,
-   * which only the xmin of the linking row shows.
+   * which only the xmin of the linking row shows. With its parameter in a subquery, it is planned once.
    */
   private static final String QUERY =
       """
@@ -44,7 +44,7 @@ public record CatalogFacts(Map<Long, Long> digestsByOid) {
             atthasdef, attidentity, atthasmissing, attmissingval, attstattarget, attacl, attoptions,
             attcacheoff}'::text[])::text)
           FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum)
-      FROM pg_class c WHERE c.oid = ANY (?::oid[])
+      FROM pg_class c WHERE c.oid = ANY ((SELECT ?::oid[])::oid[])
       """;
 
   /** The present facts, and whether one of the earlier ones has changed. */

@@ -42,7 +42,7 @@ final class BlockScanner implements RowScanner {
   private static final String SIZE_QUERY =
       """
       SELECT pg_relation_size(oid) / current_setting('block_size')::int, pg_table_size(oid),
-        (SELECT setting::bigint / 4 FROM pg_settings WHERE name = 'shared_buffers')
+        pg_size_bytes(current_setting('shared_buffers')) / current_setting('block_size')::int / 4
       FROM unnest(?::oid[]) WITH ORDINALITY leaf(oid, rank) ORDER BY rank
       """;
 

@@ -231,8 +231,8 @@ final class FeedStarter {
     resumePoint = new ResumePoint(horizon.getHistoryId(), follower.getResumePosition(), token);
   }
 
-  private static TableChannel openChannel(TableSession session) throws SQLException, IOException {
-    return session.openChannel(session.readSchema(""));
+  private TableChannel openChannel(TableSession session) throws SQLException, IOException {
+    return session.openChannel(session.readSchema(findResumePublication().orElse("")));
   }
 
   /** Closes {@code channel} and returns null, unless the resume point fits it and the table. */

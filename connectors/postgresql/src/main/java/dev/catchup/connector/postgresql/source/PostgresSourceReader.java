@@ -377,7 +377,12 @@ public final class PostgresSourceReader
     for (SourceTable table : tables) {
       table.joinSession(server);
     }
-    hasSlot = slotStarter.adoptSlot(server, tables);
+    group.stateCatalogVersions(server);
+    try {
+      hasSlot = slotStarter.adoptSlot(server, tables);
+    } finally {
+      tables.forEach(table -> table.getSchemaCache().setPresentVersion(null));
+    }
     publicationSwitch = PublicationSwitch.planSwitch(server, tables);
     return session;
   }

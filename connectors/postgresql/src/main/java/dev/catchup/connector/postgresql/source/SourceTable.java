@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql.source;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.connector.postgresql.feed.SchemaCache;
 import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.feed.TableSession;
 import dev.catchup.connector.postgresql.follow.TableFollower;
@@ -49,6 +50,7 @@ final class SourceTable {
   private final ScrubPolicy scrubPolicy;
   private final FeedStarter starter;
   private final AtomicReference<InitialValues> initialValues;
+  private final SchemaCache schemaCache = new SchemaCache();
   private Backoff retryBackoff = new Backoff();
   private @Nullable TableSession session;
   private @Nullable SourceBatch batch;
@@ -95,6 +97,10 @@ final class SourceTable {
 
   TableLocation getLocation() {
     return location;
+  }
+
+  SchemaCache getSchemaCache() {
+    return schemaCache;
   }
 
   FeedStarter getStarter() {
@@ -163,7 +169,7 @@ final class SourceTable {
 
   void joinSession(ServerSession server) {
     primaryDatabaseId = server.getPrimaryDatabaseId();
-    session = new TableSession(server, location, this::selectAndRecordColumns);
+    session = new TableSession(server, location, this::selectAndRecordColumns, false, schemaCache);
   }
 
   /** Joins a session in which another reader follows this table, and begins with a snapshot. */
@@ -171,7 +177,7 @@ final class SourceTable {
     primaryDatabaseId = server.getPrimaryDatabaseId();
     session =
         new TableSession(
-            server, location, schema -> initialValues.get().selectColumns(schema), true);
+            server, location, schema -> initialValues.get().selectColumns(schema), true, schemaCache);
     starter.skipToSnapshot();
   }
 
@@ -246,7 +252,12 @@ final class SourceTable {
   void checkSchema(@Nullable String catalogVersion) throws InterruptedIOException {
     runStep(
         listener -> {
-          getFollower().finishRead(catalogVersion, listener);
+          schemaCache.setPresentVersion(catalogVersion);
+          try {
+            getFollower().finishRead(catalogVersion, listener);
+          } finally {
+            schemaCache.setPresentVersion(null);
+          }
           String databaseId = listener.session().getServer().getPrimaryDatabaseId();
           if (!databaseId.equals(primaryDatabaseId)) {
             listener.changeColumns(

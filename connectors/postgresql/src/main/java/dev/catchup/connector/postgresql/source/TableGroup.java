@@ -35,6 +35,16 @@ record TableGroup(List<SourceTable> tables) {
     return false;
   }
 
+  /** Lets the tables that resume use a cached schema. These versions follow their resume points. */
+  void stateCatalogVersions(ServerSession server) throws SQLException {
+    List<SourceTable> resuming =
+        listTables(table -> table.getStarter().findResumePosition().isPresent());
+    Map<String, String> versions = readVersions(server, resuming);
+    for (SourceTable table : resuming) {
+      table.getSchemaCache().setPresentVersion(versions.get(table.getLocation().name()));
+    }
+  }
+
   /** Returns false if some channel has more messages. */
   boolean applyMessages() throws IOException {
     boolean areAllEmpty = true;
@@ -58,10 +68,7 @@ record TableGroup(List<SourceTable> tables) {
     server.getEarlierValues().endRead();
 
     List<SourceTable> following = listTables(SourceTable::isFollowing);
-    Map<String, String> versions =
-        server
-            .getCatalogWatch()
-            .readVersions(following.stream().map(table -> table.getLocation().name()).toList());
+    Map<String, String> versions = readVersions(server, following);
     for (SourceTable table : following) {
       table.checkSchema(versions.get(table.getLocation().name()));
       if (server.getRouter().isWaitingForVisibility()) {
@@ -95,5 +102,12 @@ record TableGroup(List<SourceTable> tables) {
         batch.getShard(table.getShard()).setProblem(ShardProblem.fromException(failure));
       }
     }
+  }
+
+  private static Map<String, String> readVersions(ServerSession server, List<SourceTable> selected)
+      throws SQLException {
+    return server
+        .getCatalogWatch()
+        .readVersions(selected.stream().map(table -> table.getLocation().name()).toList());
   }
 }
