@@ -63,3 +63,5 @@ read the source 0.2 s after the kill and 2 s after the pause. The deterministic 
 
 On a saturated machine, the peer's head is often older than the limit of 2.5 s. The standby then reads the source too, and tries again
 after 10 s, 20 s and so on. So the saving is lost exactly when CPU is short, and agents must be sized for all of their shards.
+
+A standby now also reads the source to [take over](takeover.md) from a peer that is behind.

@@ -1,4 +1,4 @@
-# K42: on a starved machine, floods close late and lag is understated
+# K42: on a starved machine, floods close late
 
 - IDs: K42
 - Status: open, seen again with the event loops
@@ -32,3 +32,5 @@ of runs, side by side on four cores of a busy machine. All four failed:
 It now counts from the snapshot (`RoundPacingTest.addsNoDelayAfterSlowRoundOfFlood`). By calculation, a repair then closes up to 2 s sooner when rounds are slow, which is the size of the narrow failures.
 No run has shown that gain. Two further runs of the earlier code, at load averages above 200, failed widely. In a profile of one, the store loops had 22% of the copy agents' samples,
 rounds had 12% of the source agents', and no other part stood out. So the delay saves little CPU time.
+
+The understated lags were probably [L35](L35.md). A simulated [sweep of overloads](../takeover.md#overload-must-not-hide-a-finding) found one way in which a finding never opened or closed, which is fixed. The scenario was not run on one core again.

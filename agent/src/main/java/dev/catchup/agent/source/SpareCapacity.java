@@ -4,7 +4,9 @@ import dev.catchup.agent.support.Environment;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.ShardId;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -17,6 +19,9 @@ import java.util.stream.Stream;
  * journal/takeover.md. Thread-safe.
  */
 public final class SpareCapacity {
+  /** Probes of one shard in a row. They end once its view-shards have moved. */
+  private record Attempt(long startNanos, long lastNanos) {}
+
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
   /** An overloaded agent has good moments, and agents recover at different times. */
@@ -24,6 +29,15 @@ public final class SpareCapacity {
 
   /** A checkpoint or a change of leader delays a few shards of any agent. */
   private static final double MAX_LATE_SHARD_FRACTION = 0.1;
+
+  /** An attempt that lasts this long has failed, so the source is slow for this shard. */
+  private static final long ATTEMPT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** From the start of a failed attempt to that of the next. */
+  private static final long RETRY_INTERVAL_NANOS = Duration.ofMinutes(2).toNanos();
+
+  /** Exceeds the time between two probes of a view-shard whose rounds stay late. */
+  private static final long MAX_PROBE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final BooleanSupplier isStarved;
   private final Supplier<Stream<ShardHandle>> preferredShards;
@@ -33,6 +47,7 @@ public final class SpareCapacity {
   /** The servers of which this agent has a recent head. */
   private final Set<String> currentServers = new HashSet<>();
 
+  private final Map<ShardId, Attempt> attemptsByShard = new HashMap<>();
   private long nextCheckNanos;
   private long overloadEndNanos;
 
@@ -63,12 +78,28 @@ public final class SpareCapacity {
     long nowNanos = environment.readNanos();
     if (nowNanos - nextCheckNanos >= 0) {
       nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+      attemptsByShard.values().removeIf(attempt -> hasEnded(attempt, nowNanos));
       if (isStarved.getAsBoolean() || !checkHeads(nowNanos - RoundCall.LATE_NANOS)) {
         overloadEndNanos = nowNanos + OVERLOAD_HOLD_NANOS;
       }
     }
     return nowNanos - overloadEndNanos >= 0
-        && (isPeerStarved || currentServers.contains(serverFinder.apply(shard)));
+        && (isPeerStarved
+            || (currentServers.contains(serverFinder.apply(shard))
+                && continueAttempt(shard, nowNanos)));
+  }
+
+  /** One slow broker of many delays a shard for every agent, but few of this agent's own. */
+  private boolean continueAttempt(ShardId shard, long nowNanos) {
+    Attempt earlier = attemptsByShard.get(shard);
+    long startNanos = earlier == null ? nowNanos : earlier.startNanos();
+    attemptsByShard.put(shard, new Attempt(startNanos, nowNanos));
+    return nowNanos - startNanos < ATTEMPT_NANOS;
+  }
+
+  private static boolean hasEnded(Attempt attempt, long nowNanos) {
+    return nowNanos - attempt.lastNanos() > MAX_PROBE_INTERVAL_NANOS
+        || nowNanos - attempt.startNanos() >= RETRY_INTERVAL_NANOS;
   }
 
   /** Returns whether enough of the readable shards have a head since {@code minNanos}. */

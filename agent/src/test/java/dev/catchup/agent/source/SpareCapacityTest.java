@@ -35,6 +35,19 @@ class SpareCapacityTest {
   }
 
   @Test
+  void rarelyRepeatsAnAttemptThatHasMovedNothing() {
+    addShards(1);
+    int permitCount = 0;
+    for (int second = 0; second < 240; second++) {
+      readHeadsAfter(1, shards);
+      permitCount += capacity.permitsTakeover(SAME_SERVER, false) ? 1 : 0;
+    }
+
+    assertThat(permitCount).isEqualTo(20);
+    assertThat(capacity.permitsTakeover(SAME_SERVER, true)).isTrue();
+  }
+
+  @Test
   void refusesWhileStarvedAndShortlyAfterwards() {
     isStarved = true;
     assertThat(capacity.permitsTakeover(SAME_SERVER, true)).isFalse();

@@ -85,10 +85,6 @@ final class TopicReader implements AutoCloseable {
     }
   }
 
-  @Nullable PartitionReader findPartition(ShardId shard) {
-    return partitions.get(shard);
-  }
-
   void addShard(ShardId shard, @Nullable ResumePoint point) {
     if (shards.add(shard) && point != null) {
       resumePoints.put(shard, point);
