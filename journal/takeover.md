@@ -13,7 +13,7 @@ Twice, a flood on separate machines left thousands of view-shards `source_agent_
 
 | | Stay (`237c9456`) | Take over (`c6edbfa2`), chosen |
 |---|---|---|
-| One slow agent, simulated for 120 s | 103 s without a fresh verdict | Under 5 s, in 30 runs |
+| One slow agent, simulated for 120 s | 103 s without a fresh verdict, in a run whose probes were all lost | Under 5 s, in 30 runs |
 | The agent of the hot shard has a third, for 60 s; 600 view-shards | Not run | At most 4.0 and 6.4 s in a row; 99.85 and 99.87% fresh |
 | Another agent has a third | 2.0 s, 99.64%: it sheds early rounds and keeps up | Not run |
 | All have half | Hot shard 53 s, 99.2%; no move | Hot shard 53 s, 94.9%; no move |
@@ -41,8 +41,11 @@ so the copy agent now times the rounds of an agent that says that it is starved.
 
 ## What stands in the way
 
-After a general overload, most view-shards were fresh within seconds: the 10 s after its end had an eighth as many stale samples as the 10 s before. **The hot shard took 22 s, against a goal of 2 s.** It had no head from about second 60 on,
-so its reader had to work off most of a minute at 30,000 writes/s, and the standby, which follows it, was no further. That standby began to read the source 7 s after the overload. Five skips in that shard were named after over 60 s.
+After a general overload, most view-shards were fresh within seconds: the 10 s after its end had an eighth as many stale samples as the 10 s before. **The hot shard took 22 s, against a goal of 2 s.** Its reader had to work off a backlog
+of up to a minute at 30,000 writes/s, and the standby, which follows it, was no further. That standby began to read the source 7 s after the overload.
+
+Five skips in that shard were named after over 60 s; one of second 71 was first read at second 143. A Kafka partition that is behind kept one head to reach, and took the newest as its next one. So a round that had just missed that head
+waited for the whole backlog, and so did the standby's feed. It now keeps one for each half second. That follows from the code; the gain was not measured.
 
 In the large run with one slow agent, the brokers fell behind the load from second 170 on, and from second 184 all standbys read the source for other agents too. Whether probes or failovers caused that is unknown. The limit of 10 s came later.
 

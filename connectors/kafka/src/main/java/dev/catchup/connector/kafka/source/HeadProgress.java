@@ -1,16 +1,23 @@
 package dev.catchup.connector.kafka.source;
 
 import dev.catchup.connector.kafka.client.LeaderHead;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks which of a partition's heads its reader has reached. */
 final class HeadProgress {
   private record Report(long requestedNanos, long nextOffset) {}
 
+  private static final long TARGET_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final int MAX_TARGET_COUNT = 128;
+
   /**
-   * The oldest head that lies ahead. It is kept, so that a partition that stays behind has heads.
+   * Heads that lie ahead, the oldest first, so that a partition that stays behind has heads. With
+   * only one, a round that has just missed it would wait for the whole backlog.
    */
-  private @Nullable LeaderHead target;
+  private final Deque<LeaderHead> targets = new ArrayDeque<>(0);
 
   private @Nullable LeaderHead reached;
   private @Nullable Report report;
@@ -20,7 +27,7 @@ final class HeadProgress {
   }
 
   boolean hasTarget() {
-    return target != null;
+    return !targets.isEmpty();
   }
 
   /**
@@ -29,12 +36,16 @@ final class HeadProgress {
   void acceptHead(LeaderHead head, long nextOffset, long pendingOffset) {
     if (isReached(head, nextOffset, pendingOffset)) {
       reached = head;
-      target = null;
-    } else if (target == null) {
-      target = head;
-    } else if (isReached(target, nextOffset, pendingOffset)) {
-      reached = target;
-      target = head;
+      targets.clear();
+      return;
+    }
+    while (!targets.isEmpty() && isReached(targets.getFirst(), nextOffset, pendingOffset)) {
+      reached = targets.removeFirst();
+    }
+    if (targets.isEmpty()
+        || (targets.size() < MAX_TARGET_COUNT
+            && head.requestedNanos() - targets.getLast().requestedNanos() >= TARGET_INTERVAL_NANOS)) {
+      targets.addLast(head);
     }
   }
 
@@ -55,7 +66,7 @@ final class HeadProgress {
   }
 
   void forgetHeads() {
-    target = null;
+    targets.clear();
     reached = null;
     report = null;
   }
