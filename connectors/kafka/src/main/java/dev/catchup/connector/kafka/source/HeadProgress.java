@@ -44,7 +44,8 @@ final class HeadProgress {
     }
     if (targets.isEmpty()
         || (targets.size() < MAX_TARGET_COUNT
-            && head.requestedNanos() - targets.getLast().requestedNanos() >= TARGET_INTERVAL_NANOS)) {
+            && head.requestedNanos() - targets.getLast().requestedNanos()
+                >= TARGET_INTERVAL_NANOS)) {
       targets.addLast(head);
     }
   }

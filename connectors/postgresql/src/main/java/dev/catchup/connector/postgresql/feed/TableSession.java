@@ -78,7 +78,8 @@ public final class TableSession {
     if (schema == null) {
       schema =
           table
-              .spellKeys(SchemaReader.readSchema(getConnection(), table.name(), preferredPublication))
+              .spellKeys(
+                  SchemaReader.readSchema(getConnection(), table.name(), preferredPublication))
               .readExpressions(getConnection());
       cache.putSchema(serverId, schema);
     }

@@ -25,7 +25,8 @@ public record CatalogFacts(Map<Long, Long> digestsByOid) {
 
   /**
    * A relation can leave its parent or its published schema and return within one transaction,
-   * which only the xmin of the linking row shows. With its parameter in a subquery, it is planned once.
+   * which only the xmin of the linking row shows. With its parameter in a subquery, it is planned
+   * once.
    */
   private static final String QUERY =
       """

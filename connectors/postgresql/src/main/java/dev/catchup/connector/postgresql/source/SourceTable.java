@@ -177,7 +177,11 @@ final class SourceTable {
     primaryDatabaseId = server.getPrimaryDatabaseId();
     session =
         new TableSession(
-            server, location, schema -> initialValues.get().selectColumns(schema), true, schemaCache);
+            server,
+            location,
+            schema -> initialValues.get().selectColumns(schema),
+            true,
+            schemaCache);
     starter.skipToSnapshot();
   }
 
