@@ -171,7 +171,16 @@ final class AuditedView implements ViewChecks {
           findPathProblem(shard, key, message)
               .map(detail -> new Problem(Reason.CONFIGURATION_MISMATCH, detail));
     }
-    return problem.isPresent() ? problem : Optional.ofNullable(replica.getProblem());
+    if (problem.isPresent()) {
+      return problem;
+    }
+    Problem diskProblem = replica.getProblem();
+    if (diskProblem != null && message instanceof CopyMessage.Snapshot snapshot) {
+      shard
+          .getRounds()
+          .recordRefusedWatermark(key.view(), snapshot.watermark(), policy.gapTimeout());
+    }
+    return Optional.ofNullable(diskProblem);
   }
 
   /** Returns why {@code shard} cannot evaluate this view's projection yet. */

@@ -2,11 +2,14 @@ package dev.catchup.agent.source;
 
 import dev.catchup.core.audit.AuditSession;
 import dev.catchup.core.audit.ViewPolicy;
+import dev.catchup.core.gap.WatermarkHistory;
 import dev.catchup.core.source.RequiredPositions;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -21,6 +24,7 @@ public final class ShardRounds {
   /** One for each view of the shard, so a search costs less than a hash table's cache misses. */
   private final List<RoundSession> sessions = new ArrayList<>(4);
 
+  private final Map<String, WatermarkHistory> refusedWatermarksByView = new HashMap<>(0);
   private RequiredPositions requiredPositions = new RequiredPositions();
   private boolean isTimerSet;
   private OptionalLong lastCallNanos = OptionalLong.empty();
@@ -152,6 +156,32 @@ public final class ShardRounds {
 
   void clearRequiredPositions() {
     requiredPositions = new RequiredPositions();
+    refusedWatermarksByView.clear();
+  }
+
+  /**
+   * Takes the stored watermark of a round that a full disk has refused. The history that the copy
+   * no longer needs may be what fills that disk.
+   */
+  void recordRefusedWatermark(String view, long watermark, Duration gapTimeout) {
+    Synchronization head = shard.getReadStatus().head();
+    if (head == null || watermark == Positions.NONE) {
+      return;
+    }
+    long nowNanos = shard.readNanos();
+    WatermarkHistory watermarks =
+        refusedWatermarksByView.computeIfAbsent(view, _ -> new WatermarkHistory());
+    // As in a session, a slow worker may write below the watermark for longer than gapTimeout.
+    watermarks.recordWatermark(
+        Math.min(watermark, head.head()), nowNanos, gapTimeout.plus(gapTimeout.dividedBy(2)));
+    if (watermarks.getSettledPosition() != Positions.NONE) {
+      sessions.stream()
+          .filter(
+              session -> session.getKey().view().equals(view) && session.findAudit().isPresent())
+          .forEach(RoundSession::restartSession);
+      requiredPositions.addReport(
+          view, new RequiredPositions.Report(watermarks.getSettledPosition(), nowNanos));
+    }
   }
 
   /** Returns the position above which a copy needs the history, on this agent or on a peer. */
