@@ -2,9 +2,9 @@
 
 - IDs: limits-r7-3
 - Severity: D
-- Status: open, partly fixed
-- Test: `JsonDocumentTest`; `one-large-row` is expected to fail
-- Cases: `one-large-row`
+- Status: fixed
+- Test: `JsonDocumentTest`, `OversizedRowTest` of PostgreSQL and MySQL
+- Cases: none
 
 Found by a model-run test of 04327ffc.
 
@@ -19,4 +19,5 @@ Found by a model-run test of 04327ffc.
 A document of over 64 KiB is parsed by a parser of its own, and PostgreSQL's encoder drops such a buffer, so no table keeps them.
 Cost, not timed: each such document allocates 3.75 times its size.
 
-Still open: a row has no limit, so one of 400 MiB exhausts the heap. It should make only its key undecidable.
+A row of PostgreSQL or MySQL now has a limit of 128 MiB, above which only its key is undecidable; [the journal](../resource-limits.md#the-limit-of-a-row) has the options and the measurements.
+Costs: a row between that limit and what a large heap could hash had a verdict before. A scan of PostgreSQL tests the length of each string, which was not timed.

@@ -1,6 +1,14 @@
 package dev.catchup.connector.postgresql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.catchup.connector.postgresql.table.JsonEncoder;
+import dev.catchup.connector.postgresql.table.SchemaReader;
+import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.OversizedValue;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import org.junit.jupiter.api.Test;
 
 /** A row above the limit costs only its own key the verdict. */
@@ -28,6 +36,37 @@ class OversizedRowTest extends SubscriberTestBase {
     cluster.waitForUnknown(VIEW, OversizedValue.DETAIL);
 
     assertOnlyFirstKeyIsUndecidable();
+  }
+
+  /** The value might be longer than the source's only by its type. */
+  @Test
+  void judgesOtherKeysBesideRowThatIsOversizedOnlyInTheCopy() throws Exception {
+    startVerifiedCluster();
+
+    copy.executeSql("UPDATE t SET a = repeat('x', %d) WHERE id = 1".formatted(LIMIT + 1));
+    cluster.waitForUnknown(VIEW, OversizedValue.DETAIL);
+
+    assertOnlyFirstKeyIsUndecidable();
+  }
+
+  /** Sending the value would hold up the feed's thread in each scrub. */
+  @Test
+  void selectsNoOversizedValue() throws Exception {
+    primary.createTable("id int PRIMARY KEY, a text, b bytea, c json");
+    primary.executeSql(
+        "INSERT INTO t SELECT 1, a, a::bytea, to_json(a) FROM repeat('x', %d) a"
+            .formatted(LIMIT + 1));
+    try (Connection connection = primary.openConnection()) {
+      TableSchema schema = SchemaReader.readUnpublishedSchema(connection, "t");
+      ResultSet result = connection.createStatement().executeQuery(schema.formatSelect("t"));
+      result.next();
+
+      for (int column = 2; column <= 4; column++) {
+        assertThat(result.getBytes(column).length).isLessThan(100);
+      }
+      assertThat(new String(new JsonEncoder().encodeRow(schema.readRow(result).row()), UTF_8))
+          .isEqualTo("{\"id\":1,\"a\":%s,\"b\":%<s,\"c\":%<s}\n".formatted(OversizedValue.MARKER));
+    }
   }
 
   private void assertOnlyFirstKeyIsUndecidable() throws Exception {

@@ -340,6 +340,8 @@ final class CopyTable {
       Optional<String> problem = requireNonNull(problemsBySchema.get(source));
       isSteady &= problem.isEmpty() && watermark.orElse(Positions.MAX) >= source.position();
       watermark.ifPresent(position -> getShard(batch, shard).setWatermark(Watermark.of(position)));
+      isSteady &= mapper.getOversizedRows().isEmpty();
+      mapper.getOversizedRows().addCondition(getShard(batch, shard));
       if (copy.numbersEqualRows(schema)) {
         getShard(batch, shard).setExactPosition(progress.findExactPosition(follower.getFeed()));
       }

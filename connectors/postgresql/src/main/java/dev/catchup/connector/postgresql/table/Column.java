@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql.table;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.connector.support.value.ValueConversion;
+import dev.catchup.spi.OversizedValue;
 import dev.catchup.spi.SourceSchema.Equality;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public record Column(
     String equalityOperator,
     TypeDefinition typeDefinition,
     String collation) {
+  static final String OVERSIZED_TEXT = "catchup-oversized-6f1d03b2c9a84e57";
 
   /** Returns this column as the copy of a column of {@code sourceType}. */
   public Column withSourceForm(String newMemberName, String sourceType) {
@@ -133,6 +135,29 @@ public record Column(
   /** The driver would decode a {@code bytea}; it leaves every other type in its text form. */
   public String formatSelectExpression() {
     return outputFunction.equals("byteaout") ? quotedName + "::text" : quotedName;
+  }
+
+  /**
+   * Like {@link #formatSelectExpression}, but selects {@link #OVERSIZED_TEXT} in place of a value
+   * above the limit of a row. The server knows the length of a string without reading it.
+   */
+  String formatBoundedExpression() {
+    String condition =
+        switch (outputFunction) {
+          case "textout", "varcharout" -> "octet_length(%1$s::text) > %2$d";
+          case "byteaout" -> type.equals("bytea") ? "octet_length(%1$s) > %2$d / 2" : "";
+          // No compression reaches this ratio.
+          case "json_out", "jsonb_out" ->
+              "pg_column_size(%1$s) > %2$d / 1024 AND octet_length(%1$s::text) > %2$d";
+          default -> "";
+        };
+    return condition.isEmpty()
+        ? formatSelectExpression()
+        : "CASE WHEN %s THEN '%s' ELSE %s::text END"
+            .formatted(
+                condition.formatted(quotedName, OversizedValue.MAX_ROW_BYTE_COUNT),
+                OVERSIZED_TEXT,
+                quotedName);
   }
 
   /** Compares the column with one parameter. */

@@ -84,6 +84,11 @@ public final class Row {
     setValue(index, value);
   }
 
+  /** States that the value alone exceeds the limit of a row. */
+  void discardValue(int index) {
+    setValue(index, OVERSIZED_VALUE);
+  }
+
   BitSet findOversizedIndexes() {
     return OversizedRows.selectValues(
         values.length,

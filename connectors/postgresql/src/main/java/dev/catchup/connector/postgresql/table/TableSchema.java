@@ -1,5 +1,7 @@
 package dev.catchup.connector.postgresql.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.catchup.connector.support.value.ValueConversion;
 import dev.catchup.spi.SourceSchema;
 import java.io.IOException;
@@ -7,11 +9,13 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * All that the catalog says about a table which the change feed does not carry.
@@ -33,6 +37,7 @@ public record TableSchema(
     Set<String> publicationVersions,
     String initialValues,
     Map<String, String> expressions) {
+  private static final byte[] OVERSIZED_TEXT = Column.OVERSIZED_TEXT.getBytes(UTF_8);
   private static final String EXPRESSION_QUERY =
       """
       SELECT attname, pg_get_expr(adbin, adrelid)
@@ -185,8 +190,12 @@ public record TableSchema(
 
   /** Selects every column, followed by the system columns {@code xmin} and {@code ctid}. */
   public String formatSelect(String fromClause) {
-    return columns.stream()
-        .map(Column::formatSelectExpression)
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            index ->
+                keyIndexes.contains(index)
+                    ? columns.get(index).formatSelectExpression()
+                    : columns.get(index).formatBoundedExpression())
         .collect(Collectors.joining(", ", "SELECT ", ", xmin, ctid FROM " + fromClause));
   }
 
@@ -194,7 +203,12 @@ public record TableSchema(
   public StoredRow readRow(ResultSet result) throws SQLException {
     Row row = new Row(this);
     for (int index = 0; index < columns.size(); index++) {
-      row.setValue(index, result.getBytes(index + 1));
+      byte[] value = result.getBytes(index + 1);
+      if (Arrays.equals(value, OVERSIZED_TEXT) && !keyIndexes.contains(index)) {
+        row.discardValue(index);
+      } else {
+        row.setValue(index, value);
+      }
     }
     return new StoredRow(row, Integer.parseUnsignedInt(result.getString(columns.size() + 1)));
   }
