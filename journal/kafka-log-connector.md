@@ -116,3 +116,47 @@ Replicas took minutes to return on busy cores. Reading the code showed two cause
 | A long read yielded only once no other replica waited, so no replica had a verdict until all but the last were decoded | The long reads share 0.7 s of each poll |
 
 Keeping each segment's keys in the reader was rejected: it would grow with the log. A compaction still needs the scan, since only decoding shows that it has kept every latest record.
+
+## Freshness at peak load
+
+All runs are model-run, with `ledgerfield-failures.yaml` and 2M initial records unless they say otherwise. Each agent audits 4,000 replicas,
+of which 3,600 change in each read. A temporary log line timed each read and each scrub pass.
+
+| Symptom | Cause, as measured before these changes |
+|---|---|
+| Verdicts over 5 s old in the first 40 s, on one machine | The machine was 2% idle, and the agents' threads waited 4.5 times as long as they ran. A read took 0.9 s for heads, 1.3 to 2.1 s to decode and about 1.2 s to open rounds, and a verdict is up to two reads old. Later a read took 1.4 s |
+| The hot replica | Its decoding reached the 0.7 s after which it yields in every read. One thread had about a fifth of a core |
+| `scrub_overdue` | One thread read 4,000 files in turn, and each direct read first waits for the file's appends to be written. Passes of 2 to 4 GB took 24 to 44 s; the limit is 27 s |
+| 35 s from a restart to the end of the first reads, on 8 cores beside the broker | 3.9 s for the gap tables, whose loading was quadratic; 2.8 s for the index; 28 s to decode 7M records. Only then did the scrub start, which the verdicts wait for |
+| A third of the agent's allocation | `leader-epoch-checkpoint` was read for each changed replica in each read |
+
+An agent had 3.5 to 4.1 GB resident, so the 9.5 GB of an earlier run did not recur. It was not examined.
+
+The reader alone was timed on four cores, with 4,000 partitions and that scenario's skew. "Saturated" adds 14 busy loops. Each figure is one run, or two.
+
+| Change | Before | After | Cost |
+|---|---|---|---|
+| The scrub reads eight segments at once: a pass of 1.2 GB with unwritten appends | 4.0, 4.0 s; saturated 13.3 s | 2.1, 2.4 s; saturated 5.6, 8.9 s | 3.6 CPU seconds instead of 2.0, in mappings and page faults |
+| A resumed replica shares the time of long reads, and the largest backlogs keep their threads: 3M records | 4.5, 4.1 s; saturated 16.8 s | 3.8, 3.7 s; saturated 16.8 s | A replica with a gap also waits for a pass that follows its backlog |
+| Further threads hash and index the largest backlogs: the same | Saturated 16.8 s, the last 4 s for the hot replica alone | 13.8 s, without such a tail | Up to a quarter of the cores more, and 11% more CPU time in that run |
+| The leader epoch comes from the last decoded batch | 11 of 34 GB allocated in a minute | No file is read while the leader stays. The audit thread had 79 CPU seconds in a run instead of 124, with the other changes | |
+| A checkpoint follows as many changes as the index has records | A replay of 75 s of writes | At most about 30 s, plus the downtime | The file had 203 MB instead of 89, with its redo log, and took 8.1 s to load instead of 2.8 |
+
+A reduced scenario (600 shards, 7,000 writes/s, four saturated cores) failed before the changes, because the hot replica was `UNKNOWN` for 18 s after its agent's
+return. It passed after them, with 15 s, of which the checker excuses 10. That is one run each.
+
+**At full size the restart has not improved.** On separate machines at 8c51d7ff, no sample was `scrub_overdue`, and 99.70% were fresh: 31,133 were over 5 s old in the first 40 s, in views
+that the checker does not name. The first reads again ended 35 s after the agent listened, and the replicas were fresh after 58 s.
+
+**What stands in the way** is the CPU of the broker's machine. It was 12% idle and lost 17% to its host; the agent had three cores, and its threads waited three times
+as long as they ran. The replay took 11 of the agent's 71 CPU seconds in those 23 s. The rest was the compilers, the collector and the source role, which fetched 974 shards from its peers.
+The steps are also in series: gap tables, index, the leaders' first answer, a read of at least 1,024 offsets of each replica, and then the scrub.
+
+Not built:
+
+- Start the scrub before the first read. It would overlap about 14 s, and needs a connector to state that it can scrub a resumed reader.
+- Request the heads during the previous read's rounds. By calculation that lowers a verdict's age by a tenth, and overstates lag.
+- Hash only the latest record of each key in a backlog. The pass that finds them costs about what it saves.
+- G1 took 242 of the source agents' 1,619 CPU seconds, and marked every 3 s with 300 MB live. The monitor's occupancy threshold may apply to them too.
+
+**Wrong guesses.** I expected a convoy on the store's fair lock, but one starved thread explained the hot replica. Keeping that thread on it gained nothing by itself.

@@ -12,3 +12,6 @@ Listed by a model-run review of 04327ffc.
 - **Promise:** Freshness
 - **State:** Open
 - **Evidence:** Entry; `journal/store-stalls.md`
+
+The hot shard's replicas in `kafka-log` were decoded by one thread, which [could not keep up](../kafka-log-connector.md#freshness-at-peak-load) on a saturated machine; several now hash it.
+The other views were not isolated. In the first 40 s of a model-run load, three quarters of the source loops' samples were in rounds, and a twentieth in appending entries.
