@@ -14,11 +14,11 @@ Twice, a flood on separate machines left thousands of view-shards `source_agent_
 | | Stay (`237c9456`) | Take over (`c6edbfa2`), chosen |
 |---|---|---|
 | One slow agent, simulated for 120 s | 103 s without a fresh verdict, in a run whose probes were all lost | Under 5 s, in 30 runs |
-| The agent of the hot shard has a third, for 60 s; 600 view-shards | Not run | At most 4.0 and 6.4 s in a row; 99.85 and 99.87% fresh |
+| The agent of the hot shard has a third, for 60 s; 600 view-shards | 17 s in a row, 97.4% fresh; stale for only the first 25 s | At most 4.0 and 6.4 s in a row; 99.85 and 99.87% fresh |
 | Another agent has a third | 2.0 s, 99.64%: it sheds early rounds and keeps up | Not run |
 | All have half | Hot shard 53 s, 99.2%; no move | Hot shard 53 s, 94.9%; no move |
-| One has a third for 120 s, large | Not run | 9.7 s, 99.93%; its five peers read the source after 2 to 3 s |
-| All have half for 60 s, large | Not run | 83.8%; no move meanwhile |
+| One has a third for 120 s, large | 174 s, 93.5%, at `04327ffc` | 9.7 s, 99.93%; its five peers read the source after 2 to 3 s |
+| All have half for 60 s, large | 105 s, 85.1%, at `04327ffc` | 82 s, 83.8%; no move meanwhile |
 
 Each cell is one run, unless it has two figures. The two small runs with all agents slow are not comparable: the measured needs, and so the limits, were 17% lower in the second.
 The refused probes of a general overload cost no loop an event, but their share of that difference was not measured.
