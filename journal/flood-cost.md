@@ -63,19 +63,18 @@ The monitors now send 21.7 GB to the testbed's clients, which ask for every open
 600 shards, 2,000 writes/s, 600 queries/s, 14,400 skips and 230 lone faults, with three monitors and without a node failure. That saturates four cores, as the full size does 32. The nodes have only
 the C1 compiler, and other work loaded the rest of the machine to a varying degree, so compare the times roughly.
 
-| One run each; all passed | `cd824ea6` | Through `087db19a` | `e21ed1d4` | `0d2e674d` |
+| All passed | `cd824ea6`, first and last run | Through `087db19a` | `e21ed1d4` | `0d2e674d` |
 |---|---|---|---|---|
-| Skips, p50 / max (s) | 49.7 / 53.7 | 48.0 / 53.0 | 46.2 / 48.9 | 46.8 / 51.4 |
-| Lone faults, p50 / p99 (s) | 2.63 / 4.68 | 1.32 / 3.96 | 0.63 / 1.64 | 0.56 / 3.25 |
-| Fresh (%) | 99.996 | 100 | 100 | 100 |
-| Status listing, highest p50 of 10 s (ms) | 1,014 | 598 | 332 | 525 |
-| Sent by copy agents (MB) | 406 | 258 | 270 | 262 |
-| CPU seconds: copy agents, monitors, runner | 92, 116, 110 | 98, 127, 84 | 93, 126, 82 | 87, 117, 76 |
+| Skips, p50 / max (s) | 49.7 / 53.7; 48.5 / 52.4 | 48.0 / 53.0 | 46.2 / 48.9 | 46.8 / 51.4 |
+| Lone faults, p50 / p99 (s) | 2.63 / 4.68; 1.50 / 4.77 | 1.32 / 3.96 | 0.63 / 1.64 | 0.56 / 3.25 |
+| Fresh (%) | 99.996; 100 | 100 | 100 | 100 |
+| Sent by copy agents (MB) | 406; 440 | 258 | 270 | 262 |
+| CPU seconds: copy agents, monitors, runner | 92, 116, 110; 90, 125, 110 | 98, 127, 84 | 93, 126, 82 | 87, 117, 76 |
 
-**The last run misses the targets of 50 s and 2 s.** While its gaps were being confirmed, the runner's threads waited for a core eight times as long as they ran, against five to seven times in the run before.
-The last two columns also have other changes to the agents. The monitors served a fifth more bytes, because fewer polls were skipped.
+**The run of `0d2e674d` misses the targets of 50 s and 2 s.** While its gaps were being confirmed, the runner's threads waited for a core eight times as long as they ran, against five to seven times in the run before.
+The last two columns also have other changes to the agents.
 
-**A wrong guess:** that the deltas would cut the copy agents' CPU time. It stayed the same here. A likely reason is that the freed threads answer more often, so fewer results are merged.
+**A wrong guess:** that the deltas would cut the agents' and monitors' CPU time here. It stayed the same. A likely reason is that the freed threads answer more often, so fewer results are merged.
 The first changes also left the leader as the bottleneck: with C2 and a flight recording on the same four cores, its two HTTP threads were parked on the lock for 42 s of 60, and those of the followers for 4 to 5 s.
 That run failed, with 99.5% fresh and lone faults at 7.5 s, and led to `070acb06`.
 
