@@ -29,7 +29,9 @@ final class LookupQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(LookupQueue.class);
   private static final double MAX_LOOKUPS_PER_SECOND = 20;
   private static final int MAX_QUEUE_LENGTH = 32;
-  private static final long IDLE_TIMEOUT_SECONDS = 2;
+
+  /** A new connection delays the source's writers far more than a lookup does. */
+  private static final long IDLE_TIMEOUT_SECONDS = 30;
 
   private final RateLimiter limiter = RateLimiter.create(MAX_LOOKUPS_PER_SECOND);
   private final ThreadPoolExecutor executor;

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MysqlSourceReader implements SourceReader, ShardSelection, ShardVerification {
   private static final int TOKEN_FORMAT_VERSION = 1;
-  private static final Duration READ_INTERVAL = Duration.ofMillis(50);
+  private static final Duration READ_INTERVAL = Duration.ofMillis(100);
   private static final Duration MIN_SCRUB_TIMEOUT = Duration.ofMinutes(1);
 
   /** Limits the passes that false hints cause to 1 MB/s of a table. */
