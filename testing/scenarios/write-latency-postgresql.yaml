@@ -1,4 +1,4 @@
-# For `catchup testbed latency --source postgresql` or `mysql`: a load that leaves a primary with 4 CPUs headroom.
+# For `catchup testbed latency --source postgresql`: a load that leaves a primary with 4 CPUs headroom.
 # Needs an idle machine with 16 CPUs. `source_nodes` counts the source agents.
 seed: 9
 duration: 780s

@@ -14,6 +14,7 @@ import json
 import math
 import os
 import random
+import select
 import socket
 import struct
 import subprocess
@@ -102,9 +103,13 @@ def create_follower(port: int, buffer_kib: int, interval_seconds: float) -> Read
         feed, count = Feed(port, buffer_kib), 0
         with feed.socket:
             feed.resume()
+            start = time.monotonic()
             while time.monotonic() < end:
                 sleep_until(min(end, time.monotonic() + interval_seconds))
-                count += feed.read_commits()
+                # Reads up to the commits that were due, as a reader does up to a head.
+                due_count = (time.monotonic() - start - 0.01) * WRITES_PER_SECOND
+                while count < due_count and select.select([feed.socket], [], [], 0.001)[0] and time.monotonic() < end:
+                    count += feed.read_commits(1 << 16)
         return count
 
     return read
@@ -205,6 +210,10 @@ def start_server(stack: contextlib.ExitStack, port: int, cpus: str, seconds: int
         connection.exchange(b"Q", sql)
 
 
+def read_steal_seconds() -> float:
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def run_blocks(options: argparse.Namespace) -> None:
     output = options.file.resolve()
     with contextlib.ExitStack() as stack:
@@ -225,10 +234,14 @@ def run_blocks(options: argparse.Namespace) -> None:
         time.sleep(5)
         blocks = []
         while time.monotonic() < end:
-            blocks.append({})
+            block, steal_seconds = {}, read_steal_seconds()
             for name in random.sample(list(readers), len(readers)):
                 if (start := time.monotonic() + SETTLING_SECONDS) < end:
-                    blocks[-1][name] = (start, readers[name](start + 1) / (1 + SETTLING_SECONDS))
+                    block[name] = (start, readers[name](start + 1) / (1 + SETTLING_SECONDS))
+            steal_percent = 100 * (read_steal_seconds() - steal_seconds) / max(1, len(block)) / os.cpu_count()
+            print(f"{steal_percent:.1f}", end=" ")
+            if steal_percent <= options.max_steal_percent:
+                blocks.append(block)
         if load.wait():
             raise RuntimeError("a write has failed")
         samples = array.array("q", Path("samples").read_bytes())
@@ -274,6 +287,7 @@ if __name__ == "__main__":
     parser.add_argument("--arms", nargs="+", default=[])
     parser.add_argument("--port", type=int, default=25432)
     parser.add_argument("--seconds", type=int, default=120)
+    parser.add_argument("--max-steal-percent", type=float, default=0.5, help="discards a block with more")
     parser.add_argument("--load-cpu", default="1")
     parser.add_argument("--reader-cpu", type=int, default=2)
     parser.add_argument("--server-cpus", default="4-7")
