@@ -22,6 +22,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.InterruptedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -99,7 +100,7 @@ class ServerSafetyTest {
     String orphanQuery = SLOT_COUNT_QUERY + " WHERE slot_name = 'catchup_temporary_0_0'";
     try (Connection writer = beginWriteTransaction();
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      Connection orphan = database.openReplicationConnection();
+      Connection orphan = database.openReplicationConnection(Duration.ZERO);
       var _ =
           executor.submit(
               () ->

@@ -17,6 +17,7 @@ import dev.catchup.spi.copy.Watermark;
 import dev.catchup.spi.copy.WatermarkSource;
 import dev.catchup.spi.copy.Watermarks;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,7 +60,7 @@ class WatermarkSourceTest extends PipelineTestBase {
       try (ReplicationSlot slot =
           new ReplicationSlot(
               new Database(new MapOptions(Map.of("url", debeziumUrl)), "any")
-                  .openReplicationConnection())) {
+                  .openReplicationConnection(Duration.ZERO))) {
         slot.adoptSlot("cdc");
         slot.startStream("p", 0);
         await()

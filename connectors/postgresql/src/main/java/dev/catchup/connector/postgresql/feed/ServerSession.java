@@ -78,7 +78,9 @@ public final class ServerSession implements AutoCloseable {
     scanConnections = new ScanConnections(database, tables.getFirst().isListed());
     lockWatch = new LockWatch(connection);
     catalogWatch = new CatalogWatch(connection);
-    slot = new ReplicationSlot(database.openReplicationConnection());
+    slot =
+        new ReplicationSlot(
+            database.openReplicationConnection(Database.measureRoundTrip(connection)));
     try {
       systemId = slot.identifySystem();
     } catch (SQLException | RuntimeException e) {

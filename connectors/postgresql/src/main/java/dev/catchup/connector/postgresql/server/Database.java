@@ -9,6 +9,7 @@ import java.io.InterruptedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
@@ -42,7 +43,7 @@ public final class Database {
   private static final Pattern HOST_LIST = Pattern.compile("(?<=^jdbc:postgresql://)[^/?]*,[^/?]*");
   private static final int MAX_FETCH_BYTE_COUNT = 16 << 20;
   private static final int SHORT_SOCKET_TIMEOUT_MILLIS = 5000;
-  private static final int FEED_BUFFER_BYTE_COUNT = 65_536;
+  private static final int ROUND_TRIP_SAMPLE_COUNT = 8;
 
   /**
    * The first group gives each value one text form on every server. A standby refuses the
@@ -217,13 +218,25 @@ public final class Database {
     }
   }
 
-  public Connection openReplicationConnection() throws SQLException {
+  /** Returns the least time that the server has taken to answer an empty query. */
+  public static Duration measureRoundTrip(Connection connection) throws SQLException {
+    long minNanos = Long.MAX_VALUE;
+    for (int index = 0; index < ROUND_TRIP_SAMPLE_COUNT; index++) {
+      long startNanos = System.nanoTime();
+      executeStatement(connection, "");
+      minNanos = Math.min(minNanos, System.nanoTime() - startNanos);
+    }
+    return Duration.ofNanos(minNanos);
+  }
+
+  public Connection openReplicationConnection(Duration roundTrip) throws SQLException {
     Properties replicationProperties = new Properties();
     replicationProperties.putAll(properties);
     PGProperty.REPLICATION.set(replicationProperties, "database");
     PGProperty.PREFER_QUERY_MODE.set(replicationProperties, "simple");
-    // Between reads the changes then accumulate on the server, which sends fewer, larger packets.
-    PGProperty.RECEIVE_BUFFER_SIZE.set(replicationProperties, FEED_BUFFER_BYTE_COUNT);
+    PGProperty.RECEIVE_BUFFER_SIZE.set(
+        replicationProperties, FeedSocketFactory.computeBufferByteCount(roundTrip));
+    PGProperty.SOCKET_FACTORY.set(replicationProperties, FeedSocketFactory.class.getName());
     // The creation of a slot waits for every open write transaction.
     return connect(replicationProperties, SESSION_SETTINGS + "; SET lock_timeout = '30s'");
   }

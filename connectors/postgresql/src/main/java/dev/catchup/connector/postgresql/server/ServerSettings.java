@@ -3,9 +3,9 @@ package dev.catchup.connector.postgresql.server;
 import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 
 /**
  * The settings of a server that decide whether and how it can be followed.
@@ -20,10 +20,11 @@ public record ServerSettings(String databaseId, long maxSlotWalMib) {
 
   private static final int MIN_MAJOR_VERSION = 16;
 
+  /** Avoids pg_settings, which takes the server most of a millisecond. */
   private static final String QUERY =
       """
       SELECT %s,
-        (SELECT setting::bigint FROM pg_settings WHERE name = 'max_slot_wal_keep_size'),
+        pg_size_bytes(current_setting('max_slot_wal_keep_size')) >> 20,
         current_setting('wal_level'),
         pg_is_in_recovery() AND NOT current_setting('hot_standby_feedback')::bool
       """
@@ -33,8 +34,8 @@ public record ServerSettings(String databaseId, long maxSlotWalMib) {
   public static ServerSettings readSettings(Connection connection)
       throws SQLException, IOException {
     checkVersion(connection);
-    try (Statement statement = connection.createStatement()) {
-      ResultSet result = statement.executeQuery(QUERY);
+    try (PreparedStatement statement = connection.prepareStatement(QUERY)) {
+      ResultSet result = statement.executeQuery();
       result.next();
       if (!result.getString(3).equals("logical")) {
         throw new ConfigurationMismatchException(

@@ -290,7 +290,10 @@ public final class PostgresSource
 
   @Override
   public CurrentRecordLookup.Reader openRecordReader() {
-    return new RecordReader(new LazyConnection(database::openLookupConnection), this::readSchema);
+    return new RecordReader(
+        new LazyConnection(database::openLookupConnection),
+        shard -> getTable(shard).name(),
+        this::selectColumns);
   }
 
   @Override
@@ -448,7 +451,10 @@ public final class PostgresSource
 
   private TableSchema readSchema(Connection connection, ShardId shard)
       throws SQLException, IOException {
-    TableSchema schema = SchemaReader.readSchema(connection, getTable(shard).name(), "");
+    return selectColumns(shard, SchemaReader.readSchema(connection, getTable(shard).name(), ""));
+  }
+
+  private TableSchema selectColumns(ShardId shard, TableSchema schema) {
     return sharedFeed
         .getInitialValues(shard)
         .get()

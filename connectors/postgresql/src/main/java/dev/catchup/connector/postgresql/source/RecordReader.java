@@ -3,8 +3,10 @@ package dev.catchup.connector.postgresql.source;
 import dev.catchup.connector.postgresql.server.Database;
 import dev.catchup.connector.postgresql.server.LazyConnection;
 import dev.catchup.connector.postgresql.server.ServerStatus;
+import dev.catchup.connector.postgresql.table.CatalogVersions;
 import dev.catchup.connector.postgresql.table.JsonEncoder;
 import dev.catchup.connector.postgresql.table.RowLookup;
+import dev.catchup.connector.postgresql.table.SchemaReader;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.source.CurrentRecordLookup;
@@ -13,23 +15,41 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Looks up rows in the form in which the source's reader delivers them. */
-record RecordReader(LazyConnection connection, SchemaSupplier schemas)
-    implements CurrentRecordLookup.Reader {
-  /** Reads the schema of a shard's table. */
-  interface SchemaSupplier {
-    TableSchema readSchema(Connection connection, ShardId shard) throws SQLException, IOException;
+final class RecordReader implements CurrentRecordLookup.Reader {
+  /** {@code version} is from before {@code schema} was read. */
+  private record CachedSchema(String version, TableSchema schema) {}
+
+  private final LazyConnection connection;
+  private final Function<ShardId, String> tableNames;
+  private final BiFunction<ShardId, TableSchema, TableSchema> schemaSelector;
+
+  /** Reading a schema takes the server twenty times as long as a lookup. */
+  private final Map<String, CachedSchema> schemasByName = new HashMap<>();
+
+  /** {@code schemaSelector} derives the form of a shard's entries from the schema of its table. */
+  RecordReader(
+      LazyConnection connection,
+      Function<ShardId, String> tableNames,
+      BiFunction<ShardId, TableSchema, TableSchema> schemaSelector) {
+    this.connection = connection;
+    this.tableNames = tableNames;
+    this.schemaSelector = schemaSelector;
   }
 
   @Override
   public List<SourceEntry> readRecords(ShardId shard, List<byte[]> keys) throws IOException {
     try {
       Connection open = connection.getConnection();
-      TableSchema schema = schemas.readSchema(open, shard);
+      TableSchema schema = schemaSelector.apply(shard, readSchema(open, tableNames.apply(shard)));
       if (schema.isMultiset()) {
         return List.of(); // Each key would need a scan.
       }
@@ -54,5 +74,15 @@ record RecordReader(LazyConnection connection, SchemaSupplier schemas)
   @Override
   public void close() {
     connection.close();
+  }
+
+  private TableSchema readSchema(Connection open, String name) throws SQLException, IOException {
+    String version = CatalogVersions.readVersions(open, List.of(name)).getOrDefault(name, "");
+    CachedSchema cached = schemasByName.get(name);
+    if (cached == null || version.isEmpty() || !version.equals(cached.version())) {
+      cached = new CachedSchema(version, SchemaReader.readSchema(open, name, ""));
+      schemasByName.put(name, cached);
+    }
+    return cached.schema();
   }
 }

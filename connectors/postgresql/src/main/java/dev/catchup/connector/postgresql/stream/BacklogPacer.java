@@ -6,11 +6,16 @@ import java.time.Duration;
 
 /**
  * Slows a feed that is behind, and so its WAL sender. The feed runs at the rate of the budget, or
- * at three times the speed at which its transactions were committed, whichever is faster. It thus
- * gains on the head at any write rate.
+ * at 1.5 times the speed at which its transactions were committed, whichever is faster. It thus
+ * gains on the head at any write rate. See journal/postgresql-backlog.md.
  */
 public final class BacklogPacer {
-  private static final int MIN_SPEEDUP = 3;
+  private static final double MIN_SPEEDUP = 1.5;
+
+  /** The feed makes up for the time that its caller takes, at up to this multiple of its pace. */
+  private static final int MAX_RECOVERY_FACTOR = 2;
+
+  private static final long MAX_SAVED_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The sender has decoded a large transaction in one piece, which no later pause divides. */
   private static final long MAX_TRANSACTION_NANOS = Duration.ofMillis(10).toNanos();
@@ -20,6 +25,10 @@ public final class BacklogPacer {
   private final ReadBudget budget;
   private final PacingClock clock;
   private long paidNanos;
+
+  /** Like {@code paidNanos}, at the pace of a recovery and without savings. */
+  private long recoveryPaidNanos;
+
   private long lastCommitMicros;
   private long byteCount;
 
@@ -27,7 +36,13 @@ public final class BacklogPacer {
   public BacklogPacer(ReadBudget budget, PacingClock clock) {
     this.budget = budget;
     this.clock = clock;
+    beginBacklog();
+  }
+
+  /** Discards the time that was saved while the feed was at the head. */
+  public void beginBacklog() {
     paidNanos = clock.readNanos();
+    recoveryPaidNanos = paidNanos;
   }
 
   void addBytes(int count) {
@@ -43,8 +58,12 @@ public final class BacklogPacer {
     lastCommitMicros = Math.max(lastCommitMicros, commitMicros);
     byteCount = 0;
     long nowNanos = clock.readNanos();
-    long delayNanos = Math.max(paidNanos - nowNanos, -MIN_SLEEP_NANOS) + costNanos;
-    paidNanos = nowNanos + delayNanos;
+    paidNanos = nowNanos + Math.max(paidNanos - nowNanos, -MAX_SAVED_NANOS) + costNanos;
+    recoveryPaidNanos =
+        nowNanos
+            + Math.max(recoveryPaidNanos - nowNanos, -MIN_SLEEP_NANOS)
+            + costNanos / MAX_RECOVERY_FACTOR;
+    long delayNanos = Math.max(paidNanos - nowNanos, recoveryPaidNanos - nowNanos);
     if (delayNanos >= MIN_SLEEP_NANOS) {
       clock.sleep(delayNanos);
     }
