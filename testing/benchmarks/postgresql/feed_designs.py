@@ -201,8 +201,7 @@ def start_server(stack: contextlib.ExitStack, port: int, cpus: str, seconds: int
     connection = Connection(port)
     for sql in [
         "CREATE TABLE t (key text PRIMARY KEY, document jsonb NOT NULL); CREATE PUBLICATION p FOR TABLE t",
-        "INSERT INTO t SELECT 'key-' || i, jsonb_build_object('body', repeat('x', 320))"
-        f" FROM generate_series(0, {ROW_COUNT}) i",
+        f"INSERT INTO t SELECT 'key-' || i, jsonb_build_object('body', repeat('x', 320)) FROM generate_series(0, {ROW_COUNT}) i",
         # The checkpoint recycles these segments, so that no commit creates one.
         *["SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()"] * (seconds // 2),
         "CHECKPOINT",
