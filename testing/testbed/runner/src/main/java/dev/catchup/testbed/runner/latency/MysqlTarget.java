@@ -33,7 +33,10 @@ final class MysqlTarget implements LatencyTarget {
   private static final Set<String> SOCKET_WAIT_SYSCALLS =
       System.getProperty("os.arch").equals("aarch64") ? Set.of("73") : Set.of("7", "271");
 
-  /** The files are in memory, so the delay of a group commit stands for the time of a flush. */
+  /**
+   * The files are in memory, so the delay of a group commit stands for the time of a flush. Like
+   * PostgreSQL's checkpoints, the writes of pages are deferred beyond the run.
+   */
   private static final String SETTINGS =
       """
       [mysqld]
@@ -48,7 +51,14 @@ final class MysqlTarget implements LatencyTarget {
       gtid_mode = ON
       enforce_gtid_consistency = ON
       innodb_buffer_pool_size = 1G
-      innodb_redo_log_capacity = 1G
+      innodb_redo_log_capacity = 8G
+      innodb_max_dirty_pages_pct = 99
+      innodb_max_dirty_pages_pct_lwm = 0
+      innodb_adaptive_flushing = OFF
+      innodb_idle_flush_pct = 0
+      innodb_doublewrite = OFF
+      innodb_extend_and_initialize = OFF
+      innodb_undo_log_truncate = OFF
       innodb_use_native_aio = OFF
       """;
 
