@@ -31,7 +31,6 @@ final class HeadReader {
 
   private @Nullable Target target;
   private long lastRequestNanos;
-  private boolean wasBacklog;
 
   HeadReader(
       ServerSession server,
@@ -74,10 +73,7 @@ final class HeadReader {
 
   private Target requestHead(Duration timeout) throws SQLException, IOException {
     boolean isBacklog = clock.readNanos() - lastRequestNanos >= BACKLOG_NANOS;
-    if (isBacklog && !wasBacklog) {
-      pacer.beginBacklog();
-    }
-    wasBacklog = isBacklog;
+    pacer.beginBacklog();
     lastRequestNanos = clock.readNanos();
     long requestedNanos = System.nanoTime();
     Optional<String> standbyProblem =

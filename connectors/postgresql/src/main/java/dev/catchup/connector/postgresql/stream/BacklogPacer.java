@@ -31,18 +31,17 @@ public final class BacklogPacer {
 
   private long lastCommitMicros;
   private long byteCount;
+  private boolean hasBegun;
 
   /** The feed is not charged to {@code budget}. */
   public BacklogPacer(ReadBudget budget, PacingClock clock) {
     this.budget = budget;
     this.clock = clock;
-    beginBacklog();
   }
 
-  /** Discards the time that was saved while the feed was at the head. */
+  /** The time until the next transaction is not saved. */
   public void beginBacklog() {
-    paidNanos = clock.readNanos();
-    recoveryPaidNanos = paidNanos;
+    hasBegun = false;
   }
 
   void addBytes(int count) {
@@ -58,6 +57,11 @@ public final class BacklogPacer {
     lastCommitMicros = Math.max(lastCommitMicros, commitMicros);
     byteCount = 0;
     long nowNanos = clock.readNanos();
+    if (!hasBegun) {
+      hasBegun = true;
+      paidNanos = nowNanos;
+      recoveryPaidNanos = nowNanos;
+    }
     paidNanos = nowNanos + Math.max(paidNanos - nowNanos, -MAX_SAVED_NANOS) + costNanos;
     recoveryPaidNanos =
         nowNanos
