@@ -16,7 +16,7 @@ import org.postgresql.util.PSQLException;
  * journal/postgresql-backlog.md.
  */
 public final class FeedSocketFactory extends SocketFactory {
-  private static final int MIN_BUFFER_BYTE_COUNT = 2 << 10;
+  private static final int MIN_BUFFER_BYTE_COUNT = 8 << 10;
   private static final int MAX_BUFFER_BYTE_COUNT = 64 << 10;
 
   /** About the most that a WAL sender decodes of small transactions. */
