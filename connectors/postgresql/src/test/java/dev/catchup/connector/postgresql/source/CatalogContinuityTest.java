@@ -153,6 +153,22 @@ class CatalogContinuityTest {
     }
   }
 
+  @Test
+  void looksUpRowWithTheColumnsThatItHasAfterDdl() throws Exception {
+    openReader(PARTITIONED + "CREATE PUBLICATION p FOR TABLE t").close();
+    List<byte[]> keys = List.of("1".getBytes(UTF_8));
+
+    try (CurrentRecordLookup.Reader reader =
+        TestSources.configureSource(server.getUrl()).openRecordReader()) {
+      reader.readRecords(ShardId.of(0), keys);
+      server.executeSql("ALTER TABLE t ADD w text; UPDATE t SET w = 'added'");
+
+      assertThat(reader.readRecords(ShardId.of(0), keys).getFirst().document())
+          .asString(UTF_8)
+          .contains("added");
+    }
+  }
+
   /** A temporary view stands for the catalog of PostgreSQL 19. */
   @Test
   void refusesPublicationOfAllTablesThatExcludesTheTable() throws Exception {
