@@ -38,7 +38,7 @@ the sender skips without a message.
 **Regression.** Skipping the check for unused slots also skipped its samples of the head, so a paused agent's slot outlived its limit by a minute. A fault case found it. The
 cleaner now takes over the session's samples.
 
-**The receive buffer** stays at 64 KiB. A sender that was drained every 100 ms, on a busy machine at 8,000 commits/s, took these microseconds per commit in three runs each.
+**The receive buffer** stayed at 64 KiB; [it and the pace of a backlog changed later](postgresql-backlog.md). A sender that was drained every 100 ms, on a busy machine at 8,000 commits/s, took these microseconds per commit in three runs each.
 Halving the buffer would gain about 4%, and halve the throughput over a network.
 
 | 8 KiB | 32 KiB | 64 KiB | 1 MiB |

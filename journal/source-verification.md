@@ -33,7 +33,7 @@ had skipped a transaction, a peer's history that replaced a newer snapshot, and 
 
 ## Cost
 
-- A server gets at most 20 lookups a second from each source agent, of up to 32 rows and the table's schema, on one connection that closes after 2 idle seconds. An intact copy causes none.
+- A server gets at most 20 lookups a second from each source agent, of up to 32 rows and a check of the table's schema, on one connection that closes after 30 idle seconds. An intact copy causes none.
 - A lookup that takes over 1.5 s is skipped. A round waits as long again for the feed only if a row differs.
 - After a MySQL failover, a table of 2M rows (an integer and a UUID) was `UNKNOWN` for 68 s with the defaults and two agents, on a busy machine; one model-run measurement. Damage in that time was `MISSING` after 1.6 s.
   The read budget sets that duration. No fact was found that shortens it: equal GTID sets prove nothing about the rows.

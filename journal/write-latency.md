@@ -237,3 +237,44 @@ that interval by about a fifth. In both Kafka runs a standby twice resumed its o
 
 At 30,000 writes/s, over a tenth of the windows had a p99 above 0.39 s, off windows too, so the run measures nothing. The steal time rose after the probe had passed. The reader kept up, with
 29,400 entries and ten heads per second.
+
+## Rounds, damage, MySQL and the catch-up
+
+**Method.** The statistic, the controls and the limit are unchanged. See `docs/development/testbed.md` for the rest.
+
+| Change | Why | Rejected |
+|---|---|---|
+| A copy agent audits a mirror of what the readers deliver, which loses one cold record per second. A monitor runs too | Rounds and findings read the source | A real replica runs ahead of a reader that is switched off, and would be judged by its repeated heads. So the runs omit a replica's own load, and a copy agent's reads of the source for its watermark |
+| The first one or two seconds of each catch-up count for the outcome, from before the switch | A catch-up of under a second had no window, and its first burst came before the window | Measuring all of a paced catch-up leaves time for few blocks. The rest is read unpaced, and is not measured |
+| MySQL's dump threads are off once their sockets are full | No signal stops one thread | |
+
+**Every run.** Model-run, 240 s each, on 32-vCPU AMD EPYC virtual machines. Two database runs shared each machine, on separate CPUs. Steal time was at most 0.05%.
+Three further runs refused to start, with 31% (Kafka), and 4 to 6% (a standby, and MySQL with one agent). Figures are the paired change of p99 in percent.
+
+| Run | Blocks; off p99 | Control | Positive control | Steady | Start | Catch-up | Outcome |
+|---|---|---|---|---|---|---|---|
+| PostgreSQL, before [the change](postgresql-backlog.md) | 11; 1.08 ms | 1.3 (0.2 to 2.7) | 19 (12 to 23) | 7.6 (5.3 to 10.2) | 10.4 (6.8 to 16.4) | 80 (53 to 116) | `OVER_LIMIT` |
+| PostgreSQL, buffer of at least 8 KiB, as adopted | 10; 1.07 ms | 0.8 (-0.4 to 2.6) | 26 (17 to 38) | 9.1 (4.6 to 13.7) | 11.1 (8.5 to 14.5) | 27 (15 to 36) | `OVER_LIMIT` |
+| PostgreSQL, at least 2 KiB | 10; 1.10 ms | 0.6 (-2.2 to 3.3) | 22 (5 to 35) | 9.5 (0.6 to 13.0) | 9.4 (5.7 to 12.8) | 26 (18 to 35) | `OVER_LIMIT` |
+| The same again | 10; 1.10 ms | 1.2 (-1.3 to 6.2) | 17 (8 to 30) | 6.7 (3.6 to 11.9) | 7.6 (4.8 to 9.9) | 30 (20 to 36) | `OVER_LIMIT` |
+| PostgreSQL through a standby | 9; 1.14 ms | -1.6 (-7.8 to 0.1) | -3.3 (-18 to 11) | -0.5 (-2.9 to 1.7) | -5.2 (-16.6 to 1.0) | -0.4 (-2.7 to 1.0) | `UNDECIDED` |
+| The same again | 8; 1.15 ms | 0.7 (-7.6 to 4.6) | 8.4 (-2.2 to 23) | 4.4 (-1.6 to 6.9) | 1.1 (-4.6 to 6.1) | 1.3 (-1.8 to 3.9) | `UNDECIDED` |
+| Both standby runs, pooled | 17 | -0.3 (-5.4 to 1.8) | 2.9 (-8.7 to 15) | 1.6 (-1.0 to 4.0) | -1.4 (-9.0 to 2.4) | 0.2 (-1.6 to 1.8) | |
+| Kafka | 15; 9.7 ms | 0.6 (-4.2 to 6.2) | 9.2 (1.5 to 20) | 3.2 (-1.0 to 7.7) | 2.0 (-1.8 to 7.0) | 7.0 (2.3 to 14.2) | `UNDECIDED` |
+| MySQL, 10,000 writes/s, before | 11; 124 ms | 12 (-31 to 63) | -7.6 (-29 to 9) | 17 (-57 to 67) | 9.7 (-7 to 46) | 38 (6 to 104) | `OVER_LIMIT` |
+| The same, after, with one agent | 11; 131 ms | -30 (-66 to 24) | -0.3 (-84 to 332) | -8.6 (-38 to 28) | 34 (9 to 81) | -22 (-61 to 57) | `OVER_LIMIT` |
+| MySQL, 4,000 writes/s, before | 11; 2.9 ms | 40 (-75 to 333) | -59 (-90 to 2) | -4.6 (-81 to 420) | 14 (-35 to 120) | 44 (-66 to 221) | `UNDECIDED` |
+| The same, after | 11; 2.8 ms | -36 (-81 to 252) | -74 (-97 to 524) | 47 (-21 to 390) | 51 (-66 to 470) | 76 (-63 to 778) | `UNDECIDED` |
+| MySQL with deferred page writes, before | 11; 2.8 ms | -41 (-73 to 22) | 7.3 (-40 to 11) | -9.7 (-56 to 65) | 25 (-20 to 135) | 4.6 (-44 to 281) | `UNDECIDED` |
+| The same, after | 11; 2.9 ms | -27 (-76 to 151) | -29 (-88 to 242) | -34 (-72 to 94) | 7.1 (-78 to 577) | 34 (-44 to 178) | `UNDECIDED` |
+| The same, with one agent | 11; 3.2 ms | -52 (-76 to 3) | -60 (-89 to 57) | -33 (-72 to 45) | -51 (-80 to 23) | 2.8 (-52 to 161) | `UNDECIDED` |
+
+**MySQL's runs measure nothing yet.** At 10,000 writes/s the server was overloaded. At 4,000, a third to a half of the off windows have a p99 of 90 to 103 ms, and nearly all others of 3 ms:
+the writes stall for about 100 ms every two or three seconds, also while no reader runs. The cause was not found. **Wrong guess:** page flushes and the extension of files; the stalls stayed without them.
+A run of 30 s with 50,000 rows, not 200,000, and without pinning had no write over 18 ms.
+
+"After" has pages of 16 KiB, not 256, ten heads a second, not twenty, and lookups that keep the schema. A page took the server 2.2 ms on average, and a schema about 5 ms.
+These changes follow PostgreSQL's results, and their gain on MySQL is unproven. They cost 25 ms of detection on average, and one round trip for each 16 KiB of a scan.
+Both agents still stream the binlog, and read a backlog unpaced.
+
+**Kafka** was not changed. A backlog of up to 10 s comes in one fetch per broker, which is the first suspect for its catch-up. A decision needs the scenario's full 20 minutes.

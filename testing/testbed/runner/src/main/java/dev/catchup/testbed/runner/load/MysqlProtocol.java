@@ -22,7 +22,7 @@ public final class MysqlProtocol implements SocketWriter.Protocol {
   private static final byte PREPARE = 22;
   private static final byte EXECUTE = 23;
   private static final short VARCHAR = 15;
-  private static final byte THREE_BYTE_LENGTH = (byte) 0xFD;
+  private static final int THREE_BYTE_LENGTH = 0xFD;
   private static final byte END_OF_COLUMNS = (byte) 0xFE;
   private static final byte ERROR = (byte) 0xFF;
   private static final byte GREETING = 10;
@@ -70,7 +70,7 @@ public final class MysqlProtocol implements SocketWriter.Protocol {
           output.put((byte) 0).put((byte) 1);
           values.forEach(_ -> output.putShort(VARCHAR));
           values.forEach(
-              value -> output.putInt(value.length << 8 | THREE_BYTE_LENGTH & 0xFF).put(value));
+              value -> output.putInt(value.length << 8 | THREE_BYTE_LENGTH).put(value));
         });
   }
 
