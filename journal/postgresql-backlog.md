@@ -53,7 +53,7 @@ call, without which a stopped agent keeps the server from shutting down. So it e
 | Time that the agent spends on the entries is made up, at up to twice that pace | Without it, an agent that is busy for a third of the time would never catch up | |
 | Lookups keep their connection for 30 s, not 2, and the schema until its catalog version changes. The settings query avoids `pg_settings` | Each lookup had about 5 ms of catalog queries. No gain in p99 is shown | A connection stays open longer |
 
-In the product, the catch-up fell from 80% (53 to 116) to 28% (22 to 34). A minimum of 2 KiB gave the same as 8 KiB there.
+In the product, the catch-up fell from 80% (53 to 116) to 27% (15 to 36). A minimum of 2 KiB gave the same there: 28% (22 to 34).
 
 ## What stands in the way
 
