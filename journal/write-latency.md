@@ -274,7 +274,7 @@ the writes stall for about 100 ms every two or three seconds, also while no read
 A run of 30 s with 50,000 rows, not 200,000, and without pinning had no write over 18 ms.
 
 "After" has pages of 16 KiB, not 256, ten heads a second, not twenty, and lookups that keep the schema. A page took the server 2.2 ms on average, and a schema about 5 ms.
-These changes follow PostgreSQL's results, and their gain on MySQL is unproven. They cost 25 ms of detection on average, and one round trip for each 16 KiB of a scan.
+Their gain in p99 is unproven. The fewer heads cost 25 ms of detection on average. The small pages were taken back, since a copy's scrub shares them and would cover less within its period.
 Both agents still stream the binlog, and read a backlog unpaced.
 
 **Kafka** was not changed. A backlog of up to 10 s comes in one fetch per broker, which is the first suspect for its catch-up. A decision needs the scenario's full 20 minutes.

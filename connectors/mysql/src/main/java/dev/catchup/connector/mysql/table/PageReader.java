@@ -11,9 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a table in the order of its primary key, with one short query for each page. */
 public final class PageReader {
-  /** The server's writers wait behind a query, so each reads little. */
-  private static final long PAGE_BYTE_COUNT = 16 << 10;
-
+  private static final long PAGE_BYTE_COUNT = 256 << 10;
   private static final int MAX_ROW_COUNT = 2048;
 
   /** What InnoDB reads for a row, besides its values. */
