@@ -1,8 +1,11 @@
 # K67: auditing raises the source's write latency by more than 5%
 
 - IDs: K67, K68, K69
-- Status: open, reduced to 2.6% (0.1 to 5.3) for Kafka and 6.2% (4.1 to 8.4) for PostgreSQL; no run is within the limit yet
+- Status: open, partly fixed; no run is within the limit yet
 - Test: none in CI, which cannot time writes; `catchup testbed latency` shows it on an idle machine
+
+PostgreSQL's primary is over the limit: about 8% at the head, and 27% in a catch-up ([designs and the fix](../postgresql-backlog.md)). Kafka, and PostgreSQL through a standby, are undecided.
+MySQL's runs show nothing yet. The rest of this file is the first investigation.
 
 Found by model-run measurements ([every earlier run](../write-latency.md)): PostgreSQL's p99 rose by 27%, and Kafka's by 7%, or by 35% in a first start.
 
