@@ -69,8 +69,7 @@ public final class MysqlProtocol implements SocketWriter.Protocol {
           output.put(EXECUTE).putInt(values.size()).put((byte) 0).putInt(1);
           output.put((byte) 0).put((byte) 1);
           values.forEach(_ -> output.putShort(VARCHAR));
-          values.forEach(
-              value -> output.putInt(value.length << 8 | THREE_BYTE_LENGTH).put(value));
+          values.forEach(value -> output.putInt(value.length << 8 | THREE_BYTE_LENGTH).put(value));
         });
   }
 
