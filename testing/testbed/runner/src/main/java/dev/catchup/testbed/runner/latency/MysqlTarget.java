@@ -37,6 +37,7 @@ final class MysqlTarget implements LatencyTarget {
    * The files are in memory, so the delay of a group commit stands for the time of a flush. Like
    * PostgreSQL's checkpoints, the writes of pages are deferred beyond the run.
    */
+  @SuppressWarnings("InlineFormatString") // It is too long for the constructor.
   private static final String SETTINGS =
       """
       [mysqld]
