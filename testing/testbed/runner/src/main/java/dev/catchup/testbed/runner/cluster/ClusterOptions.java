@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param usesDefaultReadBudget whether the source agents' bulk reads are paced as by default
  * @param auditorDirectory the checkout whose agents and monitors run
  * @param usesTls whether the auditor requires TLS and a token on one machine too
- * @param latencyStores the stores to audit, or null for the testbed's own
+ * @param postgres the stores to audit, or null for the testbed's own
  * @param runsIndefinitely whether the disk usage must not depend on the scenario's duration
  */
 public record ClusterOptions(
@@ -33,13 +32,8 @@ public record ClusterOptions(
     boolean usesDefaultReadBudget,
     Path auditorDirectory,
     boolean usesTls,
-    @Nullable LatencyStores latencyStores,
+    @Nullable PostgresServers postgres,
     boolean runsIndefinitely) {
-  /** Returns the declaration of the source, unless that is the testbed's brokers. */
-  Optional<Map<String, Object>> findDatabase() {
-    return Optional.ofNullable(latencyStores).map(LatencyStores::database);
-  }
-
   public ClusterOptions withHosts(@Nullable HostList newHosts) {
     return new ClusterOptions(
         projectDirectory,
@@ -51,7 +45,7 @@ public record ClusterOptions(
         usesDefaultReadBudget,
         auditorDirectory,
         usesTls,
-        latencyStores,
+        postgres,
         runsIndefinitely);
   }
 
@@ -66,7 +60,7 @@ public record ClusterOptions(
         true,
         auditorDirectory,
         usesTls,
-        latencyStores,
+        postgres,
         runsIndefinitely);
   }
 
@@ -84,11 +78,11 @@ public record ClusterOptions(
         usesDefaultReadBudget,
         auditorDirectory,
         usesTls,
-        latencyStores,
+        postgres,
         runsIndefinitely);
   }
 
-  public ClusterOptions withLatencyStores(LatencyStores stores) {
+  public ClusterOptions withPostgres(@Nullable PostgresServers servers) {
     return new ClusterOptions(
         projectDirectory,
         workDirectory,
@@ -99,7 +93,7 @@ public record ClusterOptions(
         usesDefaultReadBudget,
         auditorDirectory,
         usesTls,
-        stores,
+        servers,
         runsIndefinitely);
   }
 
@@ -114,7 +108,7 @@ public record ClusterOptions(
         usesDefaultReadBudget,
         auditorDirectory,
         usesTls,
-        latencyStores,
+        postgres,
         true);
   }
 }

@@ -12,8 +12,6 @@ enum Arm {
   STEADY,
   /** Every source agent reads the source without a checkpoint. */
   START,
-  /**
-   * The readers begin to read the backlog of the preceding windows, before a {@link #STEADY} one.
-   */
+  /** The readers read the backlog of the preceding windows, before a {@link #STEADY} one. */
   CATCH_UP
 }

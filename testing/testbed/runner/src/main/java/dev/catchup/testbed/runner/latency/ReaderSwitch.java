@@ -1,6 +1,5 @@
 package dev.catchup.testbed.runner.latency;
 
-import dev.catchup.testbed.common.document.KeyKind;
 import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.runner.latency.plugin.SwitchDirectory;
 import dev.catchup.testbed.runner.latency.plugin.SwitchDirectory.Command;
@@ -15,16 +14,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
-/** Launches the auditor's nodes with the testbed's plugins, and switches the sources' readers. */
+/** Launches source agents with the {@link SwitchedConnector}, and switches their readers. */
 final class ReaderSwitch implements NodeLauncher {
-  /** Only the auditor can load these classes, since the runner lacks the SPI. */
-  private static final Map<String, String> PLUGINS_BY_INTERFACE =
-      Map.of(
-          "dev.catchup.spi.source.SourceConnector", "SwitchedConnector",
-          "dev.catchup.spi.copy.CopyConnector", "MirrorConnector");
+  /** Only an agent can load this class, since the runner lacks the SPI. */
+  private static final String PLUGIN_CLASS =
+      SwitchDirectory.class.getPackageName() + ".SwitchedConnector";
 
   private final NodeLauncher launcher;
   private final String connectorName;
@@ -39,29 +35,21 @@ final class ReaderSwitch implements NodeLauncher {
     this.launcher = launcher;
     this.connectorName = connectorName;
     directory = new SwitchDirectory(workDirectory.resolve("switch"));
-    Path services = Files.createDirectories(directory.path().resolve("META-INF/services"));
-    for (Map.Entry<String, String> plugin : PLUGINS_BY_INTERFACE.entrySet()) {
-      Files.writeString(
-          services.resolve(plugin.getKey()),
-          SwitchDirectory.class.getPackageName() + "." + plugin.getValue());
-    }
-    Files.createFile(directory.getMirrorFile());
+    Files.writeString(
+        Files.createDirectories(directory.path().resolve("META-INF/services"))
+            .resolve("dev.catchup.spi.source.SourceConnector"),
+        PLUGIN_CLASS);
     directory.writeCommand(command);
   }
 
   @Override
   public LocalProcess launchProcess(LaunchSpec spec) throws IOException, InterruptedException {
     List<String> arguments = new ArrayList<>(spec.javaArguments());
-    if (spec.node().role() != Role.SOURCE) {
+    if (spec.node().role() == Role.SOURCE_AGENT) {
       int index = arguments.indexOf("-cp") + 1;
-      arguments.set(
-          index,
-          String.join(
-              ":",
-              arguments.get(index),
-              locateClass(SwitchDirectory.class),
-              locateClass(KeyKind.class),
-              directory.path().toString()));
+      String pluginPath =
+          SwitchDirectory.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+      arguments.set(index, arguments.get(index) + ":" + pluginPath + ":" + directory.path());
       arguments.addFirst("-D" + SwitchDirectory.PROPERTY + "=" + directory.path());
       arguments.addFirst("-D" + SwitchedConnector.PROPERTY + "=" + connectorName);
     }
@@ -94,18 +82,6 @@ final class ReaderSwitch implements NodeLauncher {
     return listCurrentStatuses().stream().mapToLong(Status::entryCount).sum();
   }
 
-  /** Returns the sum of the readers' rates of entries, from the switch to their last polls. */
-  double measureEntriesPerSecond() throws IOException {
-    return listCurrentStatuses().stream()
-        .mapToDouble(status -> 1e9 * status.entryCount() / (status.nanos() - command.nanos()))
-        .sum();
-  }
-
-  /** Returns the lookups of records in the source since the agents' start. */
-  long countLookups() {
-    return directory.countLookups();
-  }
-
   /** Returns the heads that all readers have stated since the switch. */
   long countHeads() throws IOException {
     return listCurrentStatuses().stream().mapToLong(Status::headCount).sum();
@@ -114,10 +90,6 @@ final class ReaderSwitch implements NodeLauncher {
   @Override
   public void close() {
     launcher.close();
-  }
-
-  private static String locateClass(Class<?> type) {
-    return type.getProtectionDomain().getCodeSource().getLocation().getPath();
   }
 
   private boolean hasAllShards(Stream<Status> statuses) {

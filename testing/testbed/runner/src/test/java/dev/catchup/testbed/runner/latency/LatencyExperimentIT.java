@@ -2,7 +2,6 @@ package dev.catchup.testbed.runner.latency;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.catchup.testbed.common.document.KeyKind;
 import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.common.scenario.ScenarioParser;
 import dev.catchup.testbed.runner.cluster.Cluster;
@@ -49,7 +48,6 @@ class LatencyExperimentIT {
               hasStandby ? standby : primary)) {
         runBlock(target, readers);
 
-        assertThat(readers.countLookups()).isPositive();
         assertThat(target.stoppedPositions).hasSizeGreaterThan(1).doesNotHaveDuplicates();
         assertThat(target.stoppedPositions)
             .startsWith(target.resumedPositions.toArray(String[]::new));
@@ -66,22 +64,6 @@ class LatencyExperimentIT {
     }
   }
 
-  @Test
-  void switchesMysqlReaders() throws Exception {
-    ReaderSwitch readers = new ReaderSwitch(new LocalLauncher(), "mysql", 2, directory);
-    // Large documents fill the socket of a dump thread in a few seconds.
-    Scenario scenario =
-        createScenario(1, 2, "initial_records: 500, value_bytes: {min: 8000, max: 8000}");
-    try (PortAllocator ports = new PortAllocator();
-        LatencyTarget target =
-            new MysqlTarget(
-                scenario, createOptions(), ports.allocatePort(), List.of(), 0, readers)) {
-      runBlock(target, readers);
-
-      assertThat(readers.countLookups()).isPositive();
-    }
-  }
-
   private static void runBlock(LatencyTarget target, ReaderSwitch readers) throws Exception {
     LatencyReport report =
         new LatencyExperiment(
@@ -95,16 +77,7 @@ class LatencyExperimentIT {
     assertThat(report.steady().windowCount()).isEqualTo(2);
     assertThat(report.start().windowCount()).isEqualTo(2);
     assertThat(report.positiveControl().windowCount()).isOne();
-    assertThat(report.catchUp().windowCount()).isPositive();
-    // The mirror differs from the source only by the records that it loses.
-    assertThat(
-            target
-                .getCluster()
-                .getMonitorClient()
-                .fetchJson(0, "/api/v1/findings")
-                .path("findings"))
-        .isNotEmpty()
-        .allMatch(finding -> KeyKind.COLD.matchesKey(finding.path("first_key").asString()));
+    assertThat(report.activity().catchUpSeconds()).isPositive();
   }
 
   private LocalPostgres createServer(String name, PortAllocator ports) throws IOException {
@@ -113,20 +86,15 @@ class LatencyExperimentIT {
   }
 
   private Scenario createScenario(int shardCount, int sourceNodeCount) throws IOException {
-    return createScenario(shardCount, sourceNodeCount, "initial_records: 5000");
-  }
-
-  private Scenario createScenario(int shardCount, int sourceNodeCount, String records)
-      throws IOException {
     return ScenarioParser.parseFile(
         Files.writeString(
             directory.resolve("scenario.yaml"),
             """
             duration: 5m
             topology: {shards: %d, source_nodes: %d, copy_hosts: 1, monitors: 1}
-            workload: {%s, writes_per_second: 200}
+            workload: {initial_records: 5000, writes_per_second: 200}
             """
-                .formatted(shardCount, sourceNodeCount, records)));
+                .formatted(shardCount, sourceNodeCount)));
   }
 
   private ClusterOptions createOptions() {
@@ -168,7 +136,7 @@ class LatencyExperimentIT {
     }
 
     @Override
-    public long countScannedRows() throws IOException, InterruptedException {
+    public long countScannedRows() {
       return target.countScannedRows();
     }
 

@@ -25,9 +25,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes an agent's calls to its reader only while {@link Mode#isFollowing}. In {@link Mode#START}
- * it polls a new reader without resume points instead, and discards the entries. The agent's JVM
- * stays warm, and its state stays true. Confined to one thread.
+ * Passes an agent's calls to its reader only while the mode is {@link Mode#ON}. In {@link
+ * Mode#START} it polls a new reader without resume points instead, and discards the entries. The
+ * agent's JVM stays warm, and its state stays true. Confined to one thread.
  */
 final class SwitchedReader implements InvocationHandler {
   static final Duration OFF_INTERVAL = Duration.ofMillis(20);
@@ -42,13 +42,12 @@ final class SwitchedReader implements InvocationHandler {
   private final String name;
   private final SourceReader reader;
   private final SwitchDirectory directory;
-  private final MirrorLog mirror;
-  private final ObservedBatch observer;
+  private final ObservedBatch observer = new ObservedBatch();
   private final Set<Object> suspendedShards = new HashSet<>();
   private final Map<ShardId, ResumePoint> deferredPoints = new HashMap<>();
   private Command command;
   private Set<ShardId> shards = Set.of();
-  private SourceBatch batch;
+  private SourceBatch batch = new SourceBatch(shards, observer);
   private @Nullable StartingReader starting;
 
   SwitchedReader(Source source, String name, SourceReader reader, SwitchDirectory directory)
@@ -58,9 +57,6 @@ final class SwitchedReader implements InvocationHandler {
     this.reader = reader;
     this.directory = directory;
     command = directory.readCommand();
-    mirror = new MirrorLog(directory.getMirrorFile());
-    observer = new ObservedBatch(mirror);
-    batch = new SourceBatch(shards, observer);
   }
 
   @Override
@@ -100,18 +96,12 @@ final class SwitchedReader implements InvocationHandler {
     readShards.removeAll(suspendedShards);
     adoptCommand(readShards);
     Duration wait = Collections.min(List.of(maxWait, MAX_WAIT));
-    if (command.mode().isFollowing()) {
+    if (command.mode() == Mode.ON) {
       acknowledgePoints();
-      if (readShards.isEmpty()) {
-        wait = Collections.min(List.of(wait, OFF_INTERVAL));
-      } else if (command.mode() == Mode.UNPACED) {
-        wait = Duration.ZERO;
-      }
-      try {
-        batch.pollReader(reader, wait, readTimeout);
-      } finally {
-        mirror.writeFrame();
-      }
+      batch.pollReader(
+          reader,
+          readShards.isEmpty() ? Collections.min(List.of(wait, OFF_INTERVAL)) : wait,
+          readTimeout);
     } else {
       observer.repeatHeads(readShards);
       if (starting == null) {
@@ -142,7 +132,7 @@ final class SwitchedReader implements InvocationHandler {
     observer.resetCounts();
     closeStartingReader();
     if (command.mode() == Mode.START) {
-      ObservedBatch discarding = new ObservedBatch(null);
+      ObservedBatch discarding = new ObservedBatch();
       starting =
           new StartingReader(
               source.openReader(name + "-start", shards, Map.of()),
@@ -153,7 +143,7 @@ final class SwitchedReader implements InvocationHandler {
   }
 
   private void acknowledgePoints() throws IOException {
-    if (command.mode().isFollowing() && reader instanceof LogRetention.Reader retaining) {
+    if (command.mode() == Mode.ON && reader instanceof LogRetention.Reader retaining) {
       for (Map.Entry<ShardId, ResumePoint> point : deferredPoints.entrySet()) {
         retaining.acknowledge(point.getKey(), point.getValue());
       }
@@ -166,7 +156,6 @@ final class SwitchedReader implements InvocationHandler {
         id,
         new SwitchDirectory.Status(
             command,
-            System.nanoTime(),
             shards.size(),
             readShards.stream().allMatch(shard -> observer.isAtHead(shard, command.nanos())),
             (starting == null ? observer : starting.observer()).getEntryCount(),
