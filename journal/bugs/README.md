@@ -313,7 +313,7 @@
 | [K3](K3.md) | A | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [K4](K4.md) | A | fixed | UnclaimedCopyTest.callsASkipOverdueThatNoLaterWritePasses, ExplainTest.explainsNoLostRecordAsLateWithANewGapTable |
 | [K5](K5.md) | A | fixed | UnclaimedCopyTest.callsASkipOverdueThatNoLaterWritePasses |
-| [K6](K6.md) | A | open; a review disputes the earlier status: impossible to fix while no file shows the write; `UNKNOWN` once the writer's statistics do | UnloggedChangeTest.failsOnceStatisticsShowATrailingWriteWithoutWal, UnloggedChangeTest.reflectsATrailingWriteWithoutWalAfterItsFlush; expected to fail: UnloggedChangeTest.reflectsATrailingWriteWithoutWalBeforeItsFlush |
+| [K6](K6.md) | A | open; no fix is possible for a reader of files | UnloggedChangeTest.failsOnceStatisticsShowATrailingWriteWithoutWal, UnloggedChangeTest.reflectsATrailingWriteWithoutWalAfterItsFlush; expected to fail: UnloggedChangeTest.reflectsATrailingWriteWithoutWalBeforeItsFlush |
 | [K7](K7.md) | A | superseded by L23; this entry covers only a part | RecoveryTest.readsWalBehindDamageThatResemblesItsEnd |
 | [K8](K8.md) | A | fixed | KafkaLogFilesTest.reportsFlippedBitInOverwrittenRecord, KafkaLogFilesTest.reportsLostBatchWithoutLiveRecordUntilRepair |
 | [K9](K9.md) | A | superseded by L19; this entry covers only a part | ScrubCoverageTest.findsDamagedFileWhosePageIsCached, KafkaLogFilesTest.findsDamageInEitherDiskOrCache, PageCacheTest.omitsEntriesThatAreDamagedOnEitherSide, ScrubberTest.requestsReopenOfFileThatDiffersOnlyInPageCache |
@@ -352,7 +352,7 @@
 | [K42](K42.md) | C | open, seen again with the event loops | `floods.yaml` on one core; no expected failure, since it depends on CPU time |
 | [K43](K43.md) | C | open, not rerun on one core; no fix tried | `network-faults.yaml` and `bit-flips.yaml` on one core; no expected failure, since it depends on CPU time |
 | [K44](K44.md) | C | fixed | LaggingCopyTest.blamesNoDelayOfSlowSourceOnTheCopy |
-| [K45](K45.md) | C | open, the scrub makes up for a scan of up to 44 s, and RocksDB's other shards are audited during it; the whole shard is still scanned | ScrubTest.rereadsOnlyTheEntriesNearADamagedBlock; BackgroundScanTest for the other shards |
+| [K45](K45.md) | C | open, the scrub makes up for a scan of up to 44 s, and the other shards of RocksDB and PostgreSQL are audited during it; the whole shard is still scanned | ScrubTest.rereadsOnlyTheEntriesNearADamagedBlock; BackgroundScanTest and SlowTableScanTest for the other shards |
 | [K46](K46.md) | C | not a bug | ScrubScheduleTest.advisesLongerPeriodIfStoreIsTooSlow |
 | [K47](K47.md) | C | impossible to fix | IndistinguishableHistoriesTest.confirmsASkipInAnIdleStoreThatMayHideWrites (expected to fail) |
 | [K48](K48.md) | C | fixed | GapFloodTest.confirmsALossWhileTrailingKeysFillTheTableAndItsSample, GapFloodTest.confirmsALossAboveCompactedEntriesThatOnlyNarrowingShows |
@@ -376,14 +376,14 @@
 | [K64](K64.md) | D | fixed | CertificateValidityTest.refusesARemovedMonitorOnItsOpenConnection |
 | [K65](K65.md) | D | open; requests without a valid token have no rate limit | OperatorRequestTest.letsAnotherLocalUserReadButNotOperateIfTheFileHasNoSecurity, SocketOwnersTest; no expected failure, since a rate depends on timing |
 | [K66](K66.md) | D | open, only on one host without `security`; fixed for every other cluster | ConfigLoaderTest.requiresHashSeedWithSecurityAndNamesTheOneThatKeepsTheState; expected to fail: ConfigLoaderTest.givesTwoInstallationsWithOneNameDifferentHashSeeds |
-| [K67](K67.md) | E | open, reduced to 2.6% (0.1 to 5.3) for Kafka and 6.2% (4.1 to 8.4) for PostgreSQL; no run is within the limit yet | none in CI, which cannot time writes; `catchup testbed latency` shows it on an idle machine |
-| [K68](K67.md) | E | open, reduced to 2.6% (0.1 to 5.3) for Kafka and 6.2% (4.1 to 8.4) for PostgreSQL; no run is within the limit yet | none in CI, which cannot time writes; `catchup testbed latency` shows it on an idle machine |
-| [K69](K67.md) | E | open, reduced to 2.6% (0.1 to 5.3) for Kafka and 6.2% (4.1 to 8.4) for PostgreSQL; no run is within the limit yet | none in CI, which cannot time writes; `catchup testbed latency` shows it on an idle machine |
+| [K67](K67.md) | E | open, partly fixed; no run is within the limit yet | none in CI, which cannot time writes; `catchup testbed latency` shows it on an idle machine |
+| [K68](K67.md) | E | open, partly fixed; no run is within the limit yet | none in CI, which cannot time writes; `catchup testbed latency` shows it on an idle machine |
+| [K69](K67.md) | E | open, partly fixed; no run is within the limit yet | none in CI, which cannot time writes; `catchup testbed latency` shows it on an idle machine |
 | [clients-24](clients-24.md) | C | fixed | UnresolvedPathTest.acceptsFieldThatOnlyShardOfOtherAgentsHas |
 | [clients-25](clients-25.md) | E | fixed | ScrapeIsolationTest.servesMetricsWhileTheQueueOfListsIsFull |
 | [K70](K70.md) | E | fixed | FindingOwnershipTest.passesNoNoteToAnotherKeyInsideTheRangeOfALostTable |
 | [K71](K71.md) | E | fixed | RecheckTest.namesSuccessorOfMergedFinding |
-| [K72](K72.md) | E | open, seen again; no fix tried | `ledgerfield-failures.yaml`; no expected failure, since it depends on CPU time |
+| [K72](K72.md) | E | open, partly fixed | `ledgerfield-failures.yaml`; no expected failure, since it depends on CPU time |
 | [K73](K73.md) | E | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [K74](K73.md) | E | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [K75](K73.md) | E | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
@@ -403,7 +403,7 @@
 | [K89](K89.md) | E | not a bug | DebeziumTopicTest.failsEveryShardAfterTruncationWithoutLsn |
 | [K90](K90.md) | E | not a bug | ReportedSinkCases.namesColumnThatVolatileDefaultFilled |
 | [K91](K91.md) | E | superseded by L38; this entry covers only a part | SourceScrubScheduleTest.derivesPeriodThatTheBudgetKeeps, ScrubScheduleTest.advisesHigherRateOnlyIfLimitDelaysScrub |
-| [K92](K45.md) | E | open, the scrub makes up for a scan of up to 44 s, and RocksDB's other shards are audited during it; the whole shard is still scanned | ScrubTest.rereadsOnlyTheEntriesNearADamagedBlock; BackgroundScanTest for the other shards |
+| [K92](K45.md) | E | open, the scrub makes up for a scan of up to 44 s, and the other shards of RocksDB and PostgreSQL are audited during it; the whole shard is still scanned | ScrubTest.rereadsOnlyTheEntriesNearADamagedBlock; BackgroundScanTest and SlowTableScanTest for the other shards |
 | [K93](K93.md) | E | not a bug | WriterSettingsTest.refusesAnotherComparator, WriterSettingsTest.refusesPlainTables, RocksDbConnectorTest.refusesBlobFiles |
 | [K94](K94.md) | E | fixed | DamagedSegmentTest.auditsOtherSegmentsDespiteUnattributedDamage, DamagedSegmentTest.showsNoRepairWhenFurtherDamageDefeatsTheAttribution |
 | [K95](K95.md) | E | impossible to fix | IndistinguishableHistoriesTest.callsTotalDamageAtTheInstallationCorrupt (expected to fail) |
@@ -441,14 +441,14 @@
 | [clock-1](clock-1.md) | E | fixed | VerdictTest.keepsDateOfEvidenceWhenAgentsClockStepsForward; for a monitor's clock only `node-faults.yaml` |
 | [operations-8](operations-8.md) | C | fixed | RepairScriptTest.resendsToastValues |
 | [scale-1](scale-1.md) | C | open while the monitors share a saturated disk | `ledgerfield.yaml`; no expected failure, since it depends on CPU and disk time |
-| [L10](L10.md) | D | open, partly fixed | none yet |
+| [L10](L10.md) | D | fixed | the cases `repair-cut-off-from-subscriber` and `repair-cut-off-from-replica`; the durations are a benchmark |
 | [L11](L11.md) | E | fixed | GracePeriodTest |
 | [L12](L12.md) | E | open | none yet |
 | [L13](L13.md) | E | fixed | fault case `fenced-primary` |
 | [L14](L14.md) | E | open | none yet |
 | [L16](L16.md) | A | fixed | `MysqlRepairTest.keepsTheValuesOfUnwrittenColumns` |
 | [L17](L17.md) | A | fixed | `VerifyTypesTest.refusesUnindexedRowOfLargeTable`, `ProjectionSamplerTest.countsExtraRecordUnlessItsDeleteMayBeLate` |
-| [L18](L18.md) | A | open, partly fixed | MysqlContinuityTest.findsUnloggedWritesToQuietTableLongBeforeItsScrub; MysqlContinuityTest.statesNoHealthyHeadAfterUnloggedWriteToBusyTable (expected to fail) |
+| [L18](L18.md) | A | open, partly fixed | MysqlContinuityTest.findsUnloggedWritesToQuietTableLongBeforeItsScrub, SourceScrubPeriodTest; MysqlContinuityTest.statesNoHealthyHeadAfterUnloggedWriteToBusyTable (expected to fail) |
 | [L19](L19.md) | A | open, partly fixed | ScrubCoverageTest.findsRowThatAnIndexLacksWithoutGrants, ScrubCoverageTest.reachesLastRowOfSecondaryIndexWithoutGrants, SecondaryIndexTest; expected to fail: ScrubCoverageTest.findsRowThatAnExpressionIndexLacksWithoutGrants |
 | [L2](L2.md) | A | open | none yet |
 | [L20](L20.md) | A | open, partly fixed | TermCheckTest.reachesEveryDocumentAcrossScrubsAndRestarts; expected to fail: TermCheckTest.findsTermInExcess |
@@ -456,21 +456,21 @@
 | [L22](L22.md) | A | fixed | NoteDurabilityTest.keepsEachNoteUnlessEveryDiskThatHeldItIsLost |
 | [L23](L23.md) | A | open, partly fixed | WalEndTest.reportsDamageUntilFlush; expected to fail: WalEndTest.reportsErasedHeaderInRecycledFile |
 | [L24](L24.md) | A | open | none yet |
-| [L25](L25.md) | A | open | none yet |
-| [L26](L26.md) | A | open | none yet |
+| [L25](L25.md) | A | impossible to fix; a count is found once its group rests | `CellEvaluatorTest.datesACountByThousandsOfPendingRows`, `JoinSimulationTest.keepsTheFindingOfACountThatPendingRowsWouldExplain` |
+| [L26](L26.md) | A | open, partly fixed | none yet |
 | [L27](L27.md) | B | open; no fix is possible without hiding a true loss | expected to fail: ReplicatedTopicTest.findsHiddenBatchOfTrimmedLogWithoutFollower |
 | [L28](L28.md) | B | open; no fix is possible without hiding a true loss | expected to fail: AmbiguousSinkTest.blamesNoSinkThatKeepsMarkedRowWithoutSoftDeletes |
 | [L29](L29.md) | B | open, partly fixed | SemanticTextTest; expected to fail: AmbiguousSinkTest.blamesNoSinkForRowsFromBeforeARename |
 | [L3](L3.md) | B | open | none yet |
 | [L30](L30.md) | B | open; two fixes have failed | expected to fail: HiddenVersionTest.neverConfirmsARarelyWrittenKeyWhoseWorkerTrailsBehindTheHistory |
-| [L31](L31.md) | C | open | none yet |
+| [L31](L31.md) | C | fixed | `FanOutAgeTest` |
 | [L32](L32.md) | C | open | none yet |
 | [L33](L33.md) | C | open | KafkaPipelineTest.findsFirstSegmentThatWasLostWhileAgentAndBrokerWereDown (expected to fail) |
 | [L34](L34.md) | C | open | none yet |
-| [L35](L35.md) | C | open | none yet |
+| [L35](L35.md) | C | fixed | LaggingCopyTest.understatesNoLagByTheDelayOfAReply |
 | [L36](L36.md) | D | open | none yet |
 | [L37](L37.md) | D | open | none yet |
-| [L38](L38.md) | E | open | none yet |
+| [L38](L38.md) | E | open | none; it depends on the speed of the machine |
 | [L39](L39.md) | E | open | none yet |
 | [L4](L4.md) | B | open | none yet |
 | [L5](L5.md) | C | open | none yet |
@@ -615,13 +615,13 @@
 | [limits-r7-1](limits-r7-1.md) | A | fixed | SourceShardCodecTest.restoresScopeAfterForgottenDeletesWereOutnumberedByRewrites |
 | [limits-r7-10](limits-r7-10.md) | D | fixed | `RowIndexTest` |
 | [limits-r7-11](limits-r7-11.md) | C | open | its cases, which are expected to fail |
-| [limits-r7-12](limits-r7-12.md) | B | open | its cases, which are expected to fail |
-| [limits-r7-2](limits-r7-2.md) | C | open, partly fixed | `SlowNarrowingTest` |
-| [limits-r7-3](limits-r7-3.md) | D | open, partly fixed | `JsonDocumentTest`; `one-large-row` is expected to fail |
+| [limits-r7-12](limits-r7-12.md) | B | fixed | `GapFloodTest.callsNoLostRowsDuplicatesBeyondTheRowCountLimit`, `RowCountLimitTest`, `ContinuousShardTest.keepsExceededRowCountThroughRestart` |
+| [limits-r7-2](limits-r7-2.md) | C | fixed | `NarrowingCostTest`, `SlowNarrowingTest`, `GapFloodTest.coversLossBeyondKeyLimitWithoutTimeoutUnderContiguousWatermark` |
+| [limits-r7-3](limits-r7-3.md) | D | fixed | `JsonDocumentTest`, `OversizedRowTest` of PostgreSQL and MySQL |
 | [limits-r7-4](limits-r7-4.md) | D | fixed | `ConcurrentFloodTest` |
-| [limits-r7-7](limits-r7-7.md) | E | open | its cases, which are expected to fail |
-| [limits-r7-8](limits-r7-8.md) | C | open | its cases, which are expected to fail |
-| [limits-r7-9](limits-r7-9.md) | C | open | its cases, which are expected to fail |
+| [limits-r7-7](limits-r7-7.md) | E | fixed | `ChangeHistoryTest`, `HistoryTrimmerTest.releasesTheFilesOfDroppedHistory`, `FullDiskTest` |
+| [limits-r7-8](limits-r7-8.md) | C | fixed | `LargeRecordTest` |
+| [limits-r7-9](limits-r7-9.md) | C | fixed | `PendingEntriesTest` |
 | [monitor-r3-1](monitor-r3-1.md) | A | fixed | OperatorRequestTest.identifiesARepeatedNoteOnlyByItsIdempotencyKey, WebUiScreensTest.storesEqualNotesAndRepeatsAnUnconfirmedOneOnce, FindingCommandsTest.saysThatAnUnconfirmedNoteMayBeStored |
 | [monitor-r3-2](monitor-r3-2.md) | E | fixed | MembershipTest.addsAMonitorThatIsPausedAfterItsFirstEntries |
 | [monitor-r3-3](monitor-r3-3.md) | E | fixed | OutageTest, WebUiTest.keepsTheDurationOfADeadHostWhenItsAgentDiesAndTheMonitorRestarts |
@@ -693,15 +693,15 @@
 | [record-r8-9](record-r8-9.md) | A | fixed | ControllerLeaseTest.letsBrokerApplyElectionsAfterLackOfChecks |
 | [remainder-r8-10](remainder-r8-10.md) | C | open | none yet |
 | [remainder-r8-11](remainder-r8-11.md) | C | open | none yet |
-| [remainder-r8-12](remainder-r8-12.md) | A | open | none yet |
+| [remainder-r8-12](remainder-r8-12.md) | A | fixed | `SurrogateKeyTest` of both connectors |
 | [remainder-r8-13](remainder-r8-13.md) | B | open | none yet |
 | [remainder-r8-14](remainder-r8-14.md) | C | open | none yet |
 | [remainder-r8-15](remainder-r8-15.md) | B | open | none yet |
 | [remainder-r8-16](remainder-r8-16.md) | C | open | none yet |
 | [remainder-r8-17](remainder-r8-17.md) | A | impossible to fix while the application adds no difference; fixed otherwise | `GrowthCheckTest` |
 | [remainder-r8-18](remainder-r8-18.md) | D | open | `MysqlScanTest.readsEachRowOfEnumKeyOnceWithoutStatistics`, which is expected to fail |
-| [remainder-r8-2](remainder-r8-2.md) | A | open | none yet |
-| [remainder-r8-3](remainder-r8-3.md) | B | open | none yet |
+| [remainder-r8-2](remainder-r8-2.md) | A | fixed | `ReplicaVerdictTest.findsTransactionThatReplicaSkipsInItsRelayLog`, `reportsHoleInStoredGtidSetAsOverdue` |
+| [remainder-r8-3](remainder-r8-3.md) | B | not a bug | `LinkedRowTest.keepsOneFindingForLostRowUnderUpdates` |
 | [remainder-r8-4](remainder-r8-4.md) | C | open | none yet |
 | [remainder-r8-5](remainder-r8-5.md) | C | open | none yet |
 | [remainder-r8-6](remainder-r8-6.md) | C | open | none yet |
@@ -722,11 +722,12 @@
 | [review7-6](review7-6.md) | D | fixed | StatementTest |
 | [review7-7](review7-7.md) | D | fixed | `SlowCopyScanTest` |
 | [review7-9](review7-9.md) | D | fixed | `MysqlVerifyTest.waitsForReplicaAfterFailoverWithOnlySelectAndFewLogins` |
+| [rows-r9-1](rows-r9-1.md) | C | open | expected to fail: `KeylessSimulationTest.failsToConfirmLostRowWithPendingUpdatesInTime` |
 | [scale-r7-1](scale-r7-1.md) | A | fixed | CoincidenceTest; SimulationTest.keepsEveryInvariant (`P1_VERIFIED_POSITION_IS_REACHED`) |
-| [scale-r7-2](scale-r7-2.md) | C | open | none yet |
-| [scale-r7-3](scale-r7-3.md) | C | open | none yet |
-| [scale-r7-4](scale-r7-4.md) | C | open | none yet |
-| [scale-r7-5](scale-r7-5.md) | C | open | none yet |
+| [scale-r7-2](scale-r7-2.md) | C | open, partly fixed | `ScrubPassTest`, `DecoderPoolTest`, `ReplicaFollowerTest`, `CopyShardTest`, `IndexCheckpointTest`; no expected failure, since it depends on CPU time |
+| [scale-r7-3](scale-r7-3.md) | C | open, partly fixed | FloodPlanningTest, GroupListCodecTest, FailureReportTest, SettledBackupTest, JsonStreamsTest; `skips-at-peak.yaml`, which depends on timing |
+| [scale-r7-4](scale-r7-4.md) | C | fixed | CompactionLookupTest, SlowAgentTest, TakeoverTest |
+| [scale-r7-5](scale-r7-5.md) | C | fixed | `GapFloodTest.groupsSkippedRunWhoseKeysAreRewrittenBetweenReads`, `RoundPacingTest.addsNoDelayWhileFloodHasGapsToConfirm` |
 | [scale-r7-6](scale-r7-6.md) | E | fixed | FindingRulesTest.excusesNoMoreGapsThanARangeDoesNotCount; RangeFindingTest shows that the product loses no key |
 | [sourceloop-r4-1](sourceloop-r4-1.md) | B | fixed | VersionInterceptorTest.rejectsResponseOfEarlierAgent |
 | [sourceloop-r4-2](sourceloop-r4-2.md) | D | fixed | StandbyTest.datesEntriesOfDelayedPageAsItsPeerDoes |
@@ -762,6 +763,7 @@
 | [truth-r4-4](truth-r4-4.md) | B | fixed | HotKeyTest.delaysTheTimeoutBrieflyWhileALateKeyIsHalfAppliedAtEachRead, HotKeyTest.delaysTheTimeoutWhileSuccessiveReadsFindTheSameHalfAppliedVersion, SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [truth-r4-5](truth-r4-5.md) | A | fixed | AgentTest.namesItsSavedFindingsAfterARestartWhileTheServerIsDown, RebuildTest.namesAStoresProblemButWithholdsTheListWhileAnyDiskShowsALostFinding, withholdsOnAMonitorThatRecoveredAfterTheLeaderHadSeenTheLoss, RecoveryTest.withholdsTheListOfAMisconfiguredStoreWhoseAgentHoldsAnUnlistedFinding |
 | [truth-r4-6](truth-r4-6.md) | C | impossible to fix | SimulationTest.failsToTellDamageToALateKeyFromProgress (expected to fail) |
+| [turns-r9-1](turns-r9-1.md) | C | fixed | SlowAgentTest.namesAndClosesAFindingWhileAgentsRunInTurns |
 | [unlogged-insert-1](unlogged-insert-1.md) | B | open | SourceContinuityTest.blamesNoCopyForRowThatTheSourceHasGainedWithoutItsFeed (expected to fail) |
 | [user-gaps-1](user-gaps-1.md) | A | fixed | TableNamesTest, TableMovesTest, FindingOwnershipTest.dropsItsGroupWithoutARepairWhenTheShardGetsAnotherTable |
 | [user-gaps-2](user-gaps-2.md) | E | fixed | RebuildTest.namesAStoresProblemButWithholdsTheListWhileAnyDiskShowsALostFinding, RecoveryTest.namesAStoresProblemAndListsFindingsAlsoAfterARestartOfEveryNode, RecoveryTest.newClusterNamesTheCauseButStatesNoCountBeforeItsFirstAudit, SampleCommandTest |
@@ -799,7 +801,7 @@
 | [writes-r8-2](writes-r8-2.md) | D | fixed | `PostgresRepairTest.keepsRowWhoseKeyTriggerHasRewritten` |
 | [writes-r8-3](writes-r8-3.md) | B | fixed | `VerifyCoverageTest.comparesKeyOfUnscaledNumberByValue`, `RowFormTest.spellsKeyAsTheSourceDoes` |
 | [writes-r8-4](writes-r8-4.md) | C | fixed | `VerifyCoverageTest.refusesGeneratedColumnThatTheLogOmitsAndTheCopyHasOtherwise` |
-| [writes-r8-5](writes-r8-5.md) | B | open | none |
+| [writes-r8-5](writes-r8-5.md) | B | fixed | `RowFormTest.parsesMoneyThatIsStoredAsText` |
 | [writes-r8-6](writes-r8-6.md) | D | fixed | `PostgresRepairTest.refusesCopyOfPartialPublication` |
 | [writes-r8-7](writes-r8-7.md) | D | fixed | `PostgresRepairTest.insertsNoRowThatRefreshOfTheSubscriptionWillCopy` |
 | [zone-r6-1](zone-r6-1.md) | C | fixed | `CheckBackoffTest`, `ControllerLeaseTest.recoversFromFailedCheckByContactFromAnotherCheck`; `zone-loss-fleet.yaml` on separate machines |
