@@ -185,4 +185,5 @@ It obliges none, and the finding must close as after a repair at that time. `Gro
 and the applier wrote the delete at 25.4 s. The connector's documentation calls such a record absent, and an absent key is correct through a committed delete. The checker applied that to a removed
 record, but ended a flipped bit only with a write. The earliest end is now that delete's commit; the latest is still the write, and Lucene's is unchanged. The same record then passes.
 
-**What this shows of the product:** until the applier writes the delete, a read of that key fails instead of finding nothing, and no finding names it.
+**A model-run review rejected this as a correction:** until the applier writes the delete, a read of that key fails instead of finding nothing, and no finding names it.
+That is the open bug [unreadable-r9-1](bugs/unreadable-r9-1.md), whose fix must remove this allowance.

@@ -71,3 +71,36 @@ The coordinator of the separate machines lost 56 to 58% of its time to its host,
 | CPU seconds | 1,473, 1,040, 319 | 1,629, 1,071, 312 |
 
 The release's `verified_too_high` were not examined. The checker has since learnt the rule of [scale-r7-1](bugs/scale-r7-1.md), which that release breaks.
+
+## After all changes
+
+`76f5ba56` ran each scenario once on other machines. Those lost at most 9% of their time to their hosts, except the coordinators of the second and fourth run (52 and 44%), one broker's machine in the second (46%),
+and single machines of the last (up to 38%). [The manual](../docs/performance.md#peak-load) has the outcomes and times.
+
+| | Flood | One slow agent | All slow | With failures | `true-density.yaml` |
+|---|---|---|---|---|---|
+| CPU seconds: source agents, copy agents, monitors | 844, 1,176, 523 | 1,137, 1,159, 205 | 744, 797, 212 | 1,544, 856, 307 | 9,213, 7,049, 305 |
+| Broker and source agent, %: computing, kernel, disk wait, idle | 36, 28, 0, 34 | 34, 21, 0, 41 | 32, 25, 0, 40 | 43, 25, 1, 31 | 22, 17, 1, 56 |
+| Copy host | 35, 9, 0, 55 | 30, 7, 0, 63 | 28, 8, 0, 64 | 33, 9, 0, 56 | 40, 8, 1, 47 |
+| Monitor | 18, 13, 0, 64 | 7, 5, 0, 88 | 10, 9, 0, 75 | 14, 7, 0, 79 | 8, 6, 0, 88 |
+
+| Stage (ms): p50 / p90 / p99 / max | Limit, typical | Flood, lone faults | `true-density.yaml` |
+|---|---|---|---|
+| First read of a host's stores | 800 at real density | | 8,002 / 10,611 / 23,146 / 23,146 |
+| Until the copy is read | 50 | 17 / 149 / 324 / 497 | 113 / 245 / 787 / 6,210 |
+| First round | 105 | 197 / 310 / 454 / 485 | 171 / 273 / 949 / 2,793 |
+| Confirmation | 4 | 52 / 132 / 179 / 316 | 54 / 144 / 208 / 2,110 |
+| Report to the leader | 2 | 65 / 103 / 666 / 3,882 | 57 / 83 / 137 / 388 |
+| Commit | 4 | 11 / 19 / 71 / 136 | 9 / 12 / 20 / 78 |
+| Until the client's read | 65 to 100 | 153 / 342 / 501 / 628 | 52 / 138 / 211 / 365 |
+| Total | 250 | 538 / 775 / 1,344 / 4,614 | 483 / 654 / 1,784 / 7,065 |
+
+### What stands in the way
+
+| Miss | Measurement |
+|---|---|
+| Lone faults in a flood, 2.4 s at p99 | The four slowest waited for the report to the leader: one at the leader's kill, and three 22 to 25 s later, soon after that monitor's return. The cause of the latter is not isolated |
+| All agents slow | The hot shard had no fresh verdict for 79 s. Its catch-up has not been profiled ([overload-r9-1](bugs/overload-r9-1.md)) |
+| A source agent's restart | Its broker's replicas are `rebuilding` for 20 s, while the source role restarts on the same cores ([scale-r7-2](bugs/scale-r7-2.md)) |
+| Freshness at real density | 614 of the 842 counted samples were in the first 30 s of the load, and 228 were `scrub_overdue`. The two printed stretches were in views with flipped bits, for which RocksDB still scans the shard (1,261 CPU s) |
+| The source agents' CPU time | 32 µs per write at real density, against 22 and 27 at `135288ad` with other sizes and machines. A third was in the kernel, and half in no thread that the summary lists. The [parallel scrub](kafka-log-connector.md#freshness-at-peak-load) of the brokers' logs is the first suspect; no run isolates it |

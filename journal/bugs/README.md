@@ -485,6 +485,7 @@
 | [assumptions-4](assumptions-4.md) | B | fixed | RefreshTest.waitsForRefreshesIfTheServerRewritesNoEmptyRange |
 | [assumptions-5](assumptions-5.md) | A | fixed | ControllerLeaseTest.endsBeforeSessionOfBroker, UnresponsiveBrokerTest.leavesLeaderThatHasLostController |
 | [assumptions-6](assumptions-6.md) | C | fixed | ResumptionTest.tellsKnownAttachmentFromRepeatedOneWhateverItsTransactionId |
+| [backlog-r9-1](backlog-r9-1.md) | C | open; found by reading | none that fails; BacklogPacerTest shows the pace |
 | [checkpoints-r6-1](checkpoints-r6-1.md) | E | fixed | `CheckpointDirectoryTest.repeatsInterruptedWriteAtOnce` |
 | [clients-r7-1](clients-r7-1.md) | A | fixed | NamedTablesTest.waitsForCommitThatIsNotFlushedYet |
 | [clients-r7-10](clients-r7-10.md) | A | fixed | `PostgresRepairTest.refusesSourceFromBaseBackup` |
@@ -667,6 +668,7 @@
 | [operator-r8-1](operator-r8-1.md) | A | fixed | RetransmissionFilterTest |
 | [operator-r8-2](operator-r8-2.md) | D | fixed | StoredFormatTest.repeatsARestoreThatHasFailed |
 | [operator-r8-3](operator-r8-3.md) | E | open | its cases, which are expected to fail |
+| [overload-r9-1](overload-r9-1.md) | C | open | `slow-agents.yaml`; no expected failure, since it depends on CPU time |
 | [postgresql-r3-1](postgresql-r3-1.md) | A | fixed | HostSelectionTest.endsSessionWhenAnIdleFormerPrimaryReturns, HostSelectionTest.refusesPrimariesOfTwoSystemsButNotTwoAddressesOfOneServer |
 | [postgresql-r3-2](postgresql-r3-2.md) | B | fixed | WatermarkSourceTest.refusesSlotThatDebeziumReadsAlsoWhileItIsDisconnected |
 | [postgresql-r3-3](postgresql-r3-3.md) | A | fixed | DurableSlotTest.statesNoHeadFromSnapshotOfLostCommitsAfterRestore, RandomizedRestoreTest.followsRandomOperations |
@@ -765,6 +767,7 @@
 | [truth-r4-6](truth-r4-6.md) | C | impossible to fix | SimulationTest.failsToTellDamageToALateKeyFromProgress (expected to fail) |
 | [turns-r9-1](turns-r9-1.md) | C | fixed | SlowAgentTest.namesAndClosesAFindingWhileAgentsRunInTurns |
 | [unlogged-insert-1](unlogged-insert-1.md) | B | open | SourceContinuityTest.blamesNoCopyForRowThatTheSourceHasGainedWithoutItsFeed (expected to fail) |
+| [unreadable-r9-1](unreadable-r9-1.md) | A | open | GapConfirmationTest.keepsTheFindingOfAnUnreadableRecordUntilItsDeleteIsApplied (expected to fail) |
 | [user-gaps-1](user-gaps-1.md) | A | fixed | TableNamesTest, TableMovesTest, FindingOwnershipTest.dropsItsGroupWithoutARepairWhenTheShardGetsAnotherTable |
 | [user-gaps-2](user-gaps-2.md) | E | fixed | RebuildTest.namesAStoresProblemButWithholdsTheListWhileAnyDiskShowsALostFinding, RecoveryTest.namesAStoresProblemAndListsFindingsAlsoAfterARestartOfEveryNode, RecoveryTest.newClusterNamesTheCauseButStatesNoCountBeforeItsFirstAudit, SampleCommandTest |
 | [user-gaps-3](user-gaps-3.md) | E | open, the false warnings are fixed; the unused hashes still cost CPU time | ProjectionScopeTest; no expected failure, since only CPU time differs |

@@ -17,4 +17,4 @@ Found by a model-run test of 04327ffc.
 The scrub of `kafka-log` reads eight segments at once, a restart starts it sooner, and several threads hash the largest backlogs.
 [The journal](../kafka-log-connector.md#freshness-at-peak-load) has the causes, each change's gain and its cost.
 
-Still open: at full size on 8 cores beside the broker, the replicas were fresh only 58 s after their agent's return.
+Still open: at full size on 8 cores beside the broker, the replicas were fresh only 58 s after their agent's return in one run, and 20 s in another.

@@ -12,6 +12,6 @@ Found by a model-run test of 04327ffc on separate machines, with 20 skips in eac
 **Causes.** Reports, offers, backups and the leader's comparisons cost time for every open gap and failure, not for the changed ones, and much of it under the lock that queries and commits need.
 Source agents were also [behind](scale-r7-4.md), and many failed requests were the testbed's own. [A flood in every shard](../flood-cost.md) has the measurements, each fix and its cost.
 
-**Now.** `skips-at-peak.yaml` passed its one run on 15 machines at `8c51d7ff`: skips in 48.9 s at most, lone faults in 1.6 s at p99, no late closure, and 100.000% fresh.
+**Now.** `skips-at-peak.yaml` passed its one run on 15 machines at `8c51d7ff`: skips in 48.9 s at most, lone faults in 1.6 s at p99, no late closure, and 100.000% fresh. A second run, at `76f5ba56`, passed with 50.6 s and 2.4 s, which miss the goals of 50 s and 2 s.
 
 **What remains.** It has not been repeated on one machine, where it failed too. A smaller flood on four saturated cores passed the checker in both runs of the final design, but one of them took 51.4 s for a skip, and 3.3 s at p99 for lone faults.

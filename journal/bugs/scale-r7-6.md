@@ -41,4 +41,4 @@ inner gap from P4, and all still counted as detected for P2.
 **Fix.** `UncountedGaps` excuses the young inner gaps that a later reply omits only if enough other gaps remain for the range's count. Keys of single findings in the same reply, and gaps
 that were repaired over 10 s earlier, do not count as remaining. An excused gap is not detected by that range, so it needs another finding within 60 s. The same record then passes.
 
-**What the rule cannot see.** A range that loses a young inner key while it spans as many uncounted ones. That key must still be listed within 60 s of its start.
+**What the rule cannot see.** A range that loses a young inner key while it spans as many uncounted ones; keys that another range counts are among those. That key must still be listed within 60 s of its start.

@@ -2,6 +2,7 @@ package dev.catchup.core.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.report.AuditResult;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GapConfirmationTest {
   private static final int RECORD_COUNT = 100;
@@ -185,6 +187,20 @@ class GapConfirmationTest {
 
     fixture.replicateWrite(5, 77);
     assertThat(fixture.runRound().progress().verifiedPosition()).isEqualTo(fixture.head);
+  }
+
+  @Test
+  @ExpectedToFail(value = "unreadable-r9-1", withExceptions = AssertionError.class)
+  void keepsTheFindingOfAnUnreadableRecordUntilItsDeleteIsApplied() {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.deleteRecord(5);
+    fixture.copy.endSession();
+    fixture.copy.markRowsUnreadable();
+    assumeTrue(listConfirmed(fixture.runRounds(2)).size() == 1);
+
+    fixture.commitEntry(fixture.head + 1, 5, null);
+
+    assertThat(listConfirmed(fixture.runRounds(2))).hasSize(1);
   }
 
   @Test

@@ -6,8 +6,8 @@ import java.util.Locale;
 import org.HdrHistogram.Histogram;
 
 /**
- * Measures what a copy agent adds to the latency of single writes to its stores. The writes between
- * two scrubs are the control for those during one. At the end the agent is stopped with SIGSTOP.
+ * Measures what a copy agent adds to the latency of single writes to its stores. The control is the
+ * agent stopped with SIGSTOP, before and after. The writes between two scrubs isolate their share.
  */
 record WriterLatency(ProductProcess agent, Write write, int writesPerSecond) {
   /** Applies one entry. */
@@ -26,6 +26,9 @@ record WriterLatency(ProductProcess agent, Write write, int writesPerSecond) {
 
   void measureLatency() throws Exception {
     runWrites(Duration.ofSeconds(3));
+    Histogram offBefore = runWritesWithoutAgent();
+    // The agent first reads the writes that it has missed.
+    runWrites(Duration.ofSeconds(3));
     Histogram on = new Histogram(3);
     Histogram scrubbing = new Histogram(3);
     List<Histogram> pauses = List.of(new Histogram(3), new Histogram(3));
@@ -36,14 +39,20 @@ record WriterLatency(ProductProcess agent, Write write, int writesPerSecond) {
       (isScrubbing ? scrubbing : pauses.get(index / 16 % 2)).add(window);
       on.add(window);
     }
-    agent.setPaused(true);
-    Histogram off = runWrites(OFF_DURATION);
-    agent.setPaused(false);
+    Histogram offAfter = runWritesWithoutAgent();
     printLatency("agent running", on);
     printLatency("during scrubs", scrubbing);
     printLatency("between scrubs, even 4 s", pauses.getFirst());
     printLatency("between scrubs, odd 4 s", pauses.getLast());
-    printLatency("agent stopped", off);
+    printLatency("agent stopped, before", offBefore);
+    printLatency("agent stopped, after", offAfter);
+  }
+
+  private Histogram runWritesWithoutAgent() throws Exception {
+    agent.setPaused(true);
+    Histogram histogram = runWrites(OFF_DURATION);
+    agent.setPaused(false);
+    return histogram;
   }
 
   /** Returns the duration of each call in nanoseconds. A write that is late is not made up for. */
