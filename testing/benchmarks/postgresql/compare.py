@@ -29,6 +29,7 @@ MEASURED_SECONDS = 88  # Two periods of the copy's scrub.
 CHECK_COUNT = 3
 CHECK_INTERVAL_SECONDS = 10
 TIMEOUT_SECONDS = 120
+UNUSED_PORTS = iter(range(*map(int, os.environ.get("FIELD_PORTS", "10000-29999").split("-"))))
 
 SETTINGS = (
     "-c listen_addresses=127.0.0.1 -c unix_socket_directories= -c wal_level=logical -c shared_buffers=2GB"
@@ -49,8 +50,7 @@ VACUUM (FREEZE, ANALYZE) t;
 
 
 def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+    return next(port for port in UNUSED_PORTS if not is_listening(port))
 
 
 def is_listening(port):

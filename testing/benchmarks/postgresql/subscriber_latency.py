@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
 """Measures what a copy agent adds to a logical subscriber's apply latency, and prints a JSON line.
 
-The workload is 2M rows and 5,000 updates/s in open loop. A latency counts from the update on the primary
-to its trigger on the subscriber. The copy agent is stopped with SIGSTOP in every other window. Needs Linux
-and 12 cores, of which the subscriber gets four. The servers' files are in TMPDIR.
+A primary with 2M rows gets updates in open loop. A latency counts from the update to its trigger on a subscriber.
+Of two equal subscribers one is never audited, so it shows what the same writes take without an agent. The other has a
+copy agent in the first of three windows. `change_percent` compares the ratio of their p99 in that window with the ratio
+in the other two, and `control_percent` those two with each other. Needs Linux. The primary, each subscriber and the auditor get a
+quarter of the cores, and at most four. The servers' files are in TMPDIR.
 """
 
 import argparse
@@ -11,7 +13,6 @@ import contextlib
 import json
 import os
 import shutil
-import signal
 import subprocess
 import tempfile
 import time
@@ -32,9 +33,8 @@ from compare import (
 )
 from start_latency import use_cores
 
-# An on window covers one cycle of the scrub, after the agent has read its backlog.
-WINDOWS = [(False, 12), (True, 44), (False, 12), (True, 44), (False, 12)]
-SETTLING_SECONDS = {False: 2, True: 8}
+OFF_SECONDS = 20
+ON_SECONDS = 80  # Two periods of the scrub.
 
 NOW_MICROS = "(extract(epoch FROM clock_timestamp()) * 1e6)::bigint"
 RECORDER = f"""
@@ -52,8 +52,8 @@ def enable_checks(subscriber):
     subscriber.execute_sql(script.replace("\n", " "))
 
 
-def start_auditor(stack, primary, subscriber, scrub_period):
-    """Returns the copy agent's process, and a function that fetches the verdict."""
+def write_configuration(primary, subscriber, scrub_period):
+    """Returns the URL of the verdict."""
 
     def describe_table(server, **options):
         url = f"postgresql://postgres@127.0.0.1:{server.port}/postgres"
@@ -72,33 +72,57 @@ def start_auditor(stack, primary, subscriber, scrub_period):
         ],
     }
     Path("catchup.yaml").write_text(json.dumps(configuration))
-    processes = [
-        start_process(stack, [PROJECT_DIRECTORY / "catchup", role, "--config", "catchup.yaml", "--node", name])
-        for role, name in [("monitor", "m"), ("agent", "source"), ("agent", "copy")]
-    ]
-    stack.callback(processes[-1].send_signal, signal.SIGCONT)
-
-    def fetch_verdict():
-        try:
-            with urllib.request.urlopen(f"http://{addresses[0]}/api/v1/status/subscriber/0") as response:
-                return json.load(response)
-        except OSError:
-            return {}
-
-    return processes[-1], fetch_verdict
+    return f"http://{addresses[0]}/api/v1/status/subscriber/0"
 
 
-def set_agent_running(agent, subscriber, is_running):
-    """An agent is stopped outside a transaction, which would keep the subscriber from pruning."""
-    query = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'catchup' AND state = 'idle in transaction'"
-    agent.send_signal(signal.SIGCONT)
-    while not is_running:
-        agent.send_signal(signal.SIGSTOP)
-        time.sleep(0.1)
-        if not subscriber.execute_sql(query):
-            break
-        agent.send_signal(signal.SIGCONT)
-        time.sleep(0.03)
+def fetch_verdict(url):
+    try:
+        with urllib.request.urlopen(url) as response:
+            return json.load(response)
+    except OSError:
+        return {}
+
+
+def use_quarter(index):
+    count = min(4, len(os.sched_getaffinity(0)) // 4)
+    return use_cores(slice(index * count, (index + 1) * count))
+
+
+def start_node(stack, arguments, role, name):
+    with use_quarter(3):
+        return start_process(stack, [arguments.auditor / "catchup", role, "--config", "catchup.yaml", "--node", name])
+
+
+def start_workload(stack, arguments):
+    servers = []
+    for index, name in enumerate(["primary", "subscriber", "reference"]):
+        with use_quarter(index):
+            servers.append(Server(stack, name))
+    primary, subscriber, _ = servers
+    execute_concurrently(servers, SCHEMA)
+    for server in servers[1:]:
+        server.execute_sql(
+            f"{RECORDER}CREATE SUBSCRIPTION {server.name} CONNECTION 'host=127.0.0.1 port={primary.port} user=postgres'"
+            " PUBLICATION p WITH (copy_data = false)"
+        )
+    if arguments.checks:
+        enable_checks(subscriber)
+    Path("load.sql").write_text(f"\\set id random(1, {ROW_COUNT})\nUPDATE t SET ver = {NOW_MICROS} WHERE id = :id\n")
+    with use_quarter(0):
+        options = f"-n -M prepared -f load.sql -c 16 -R {arguments.rate} -T 3600".split()
+        start_process(stack, [PROGRAM_DIRECTORY / "pgbench", *options, *primary.connection_options])
+    return servers
+
+
+def run_window(seconds, url):
+    """Returns the window's start and end, and the statuses in it."""
+    start = time.time()
+    statuses = set()
+    while time.time() < start + seconds:
+        time.sleep(1)
+        verdict = fetch_verdict(url)
+        statuses.add(verdict.get("reason") or verdict.get("status"))
+    return (start, time.time()), statuses
 
 
 def read_percentiles(subscriber, intervals):
@@ -108,38 +132,30 @@ def read_percentiles(subscriber, intervals):
 
 
 def run_benchmark(stack, arguments):
-    with use_cores(slice(0, 3)):
-        primary = Server(stack, "primary")
-    with use_cores(slice(3, 7)):
-        subscriber = Server(stack, "subscriber")
-    execute_concurrently([primary, subscriber], SCHEMA)
-    subscriber.execute_sql(RECORDER)
-    if arguments.checks:
-        enable_checks(subscriber)
-    subscriber.execute_sql(
-        f"CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 port={primary.port} user=postgres' PUBLICATION p"
-        " WITH (copy_data = false)"
-    )
-    Path("load.sql").write_text(f"\\set id random(1, {ROW_COUNT})\nUPDATE t SET ver = {NOW_MICROS} WHERE id = :id\n")
-    with use_cores(slice(7, 8)):
-        options = f"-n -M prepared -f load.sql -c 16 -R {UPDATES_PER_SECOND} -T 3600".split()
-        start_process(stack, [PROGRAM_DIRECTORY / "pgbench", *options, *primary.connection_options])
-    with use_cores(slice(8, 12)):
-        agent, fetch_verdict = start_auditor(stack, primary, subscriber, arguments.scrub_period)
-    wait_until(lambda: fetch_verdict().get("status") == "CAUGHT_UP" and fetch_verdict().get("storage_checked_at"))
-    intervals = {False: [], True: []}
-    verdicts = []
-    for is_running, seconds in WINDOWS:
-        set_agent_running(agent, subscriber, is_running)
-        time.sleep(SETTLING_SECONDS[is_running])
-        intervals[is_running].append((time.time(), time.time() + seconds))
-        time.sleep(seconds)
-        verdicts += [fetch_verdict()] if is_running else []
-    result = {"statuses": [verdict.get("reason") or verdict.get("status") for verdict in verdicts]}
-    result["pages_checked"] = verdicts[-1].get("pages_checked")
-    for is_running, name in [(False, "off"), (True, "on")]:
-        result[f"{name}_p50_p99_micros"] = read_percentiles(subscriber, intervals[is_running])
-        result[f"{name}_p99_by_window"] = [read_percentiles(subscriber, [each])[1] for each in intervals[is_running]]
+    primary, subscriber, reference = start_workload(stack, arguments)
+    url = write_configuration(primary, subscriber, arguments.scrub_period)
+    start_node(stack, arguments, "monitor", "m")
+    start_node(stack, arguments, "agent", "source")
+    agent = start_node(stack, arguments, "agent", "copy")
+    wait_until(lambda: fetch_verdict(url).get("status") == "CAUGHT_UP" and fetch_verdict(url).get("storage_checked_at"))
+    windows = {}
+    start_cpu_seconds = subscriber.read_checker_cpu_seconds()
+    windows["on"], statuses = run_window(ON_SECONDS, url)
+    result = {"statuses": sorted(map(str, statuses))}
+    result["server_cores"] = round((subscriber.read_checker_cpu_seconds() - start_cpu_seconds) / ON_SECONDS, 3)
+    agent.terminate()
+    agent.wait()
+    windows["off"], _ = run_window(OFF_SECONDS, url)
+    windows["control"], _ = run_window(OFF_SECONDS, url)
+
+    def compute_ratio(*names):
+        intervals = [windows[name] for name in names]
+        audited, unaudited = (read_percentiles(server, intervals) for server in (subscriber, reference))
+        result["_".join(names)] = {"p50_p99_micros": audited, "reference": unaudited}
+        return audited[1] / unaudited[1]
+
+    result["change_percent"] = round(100 * (compute_ratio("on") / compute_ratio("off", "control") - 1), 1)
+    result["control_percent"] = round(100 * (compute_ratio("control") / compute_ratio("off") - 1), 1)
     return result
 
 
@@ -147,9 +163,12 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--checks", action="store_true", help="enable the page and index checks")
     parser.add_argument("--scrub-period", default="40s", help="1h leaves the cost of the change feed alone")
+    parser.add_argument("--rate", type=int, default=UPDATES_PER_SECOND, help="updates per second")
+    parser.add_argument("--auditor", type=Path, default=PROJECT_DIRECTORY, help="the checkout whose nodes run")
     parsed_arguments = parser.parse_args()
     subprocess.run([PROJECT_DIRECTORY / "scripts/install-servers.sh", "postgresql"], check=True)
-    subprocess.run([PROJECT_DIRECTORY / "catchup", "--help"], check=True, stdout=subprocess.DEVNULL)
+    parsed_arguments.auditor = parsed_arguments.auditor.resolve()
+    subprocess.run([parsed_arguments.auditor / "catchup", "--help"], check=True, stdout=subprocess.DEVNULL)
     with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory), contextlib.ExitStack() as exit_stack:
         if os.geteuid() == 0:
             shutil.chown(".", "nobody")
