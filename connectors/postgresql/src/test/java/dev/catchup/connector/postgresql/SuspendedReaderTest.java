@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reader of a standby agent keeps a slot without a WAL sender, beside that of its peer. */
@@ -170,6 +171,47 @@ class SuspendedReaderTest {
     server.executeSql("DROP PUBLICATION parts");
 
     assertThat(standbySink.progressDetails).contains("it starts to read table part_1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REVOKE SELECT ON secret_1 FROM auditor, GRANT SELECT ON secret_1 TO auditor",
+    "ALTER TABLE secret_1 ENABLE ROW LEVEL SECURITY, ALTER ROLE auditor BYPASSRLS"
+  })
+  void suspendsBesideAnUnreadableTableUntilTheRoleMayReadIt(String denial, String grant)
+      throws Exception {
+    server.executeSql(
+        "DROP TABLE IF EXISTS secret_0, secret_1",
+        "DROP ROLE IF EXISTS auditor",
+        "CREATE TABLE secret_0 (k int PRIMARY KEY)",
+        "CREATE TABLE secret_1 (k int PRIMARY KEY)",
+        "INSERT INTO secret_1 VALUES (1)",
+        "CREATE ROLE auditor LOGIN REPLICATION",
+        "GRANT SELECT ON secret_0, secret_1 TO auditor",
+        denial,
+        "DROP PUBLICATION IF EXISTS secrets",
+        "CREATE PUBLICATION secrets FOR TABLE secret_0, secret_1");
+    Map<String, Object> options =
+        Map.of("url", server.getUrl().replace("=postgres", "=auditor"), "table", "secret_{shard}");
+    standby =
+        PostgresSource.parseOptions(new MapOptions(options), Set.of(0, 1), true, clock)
+            .openDurableReader("standby", TestSources.listShards(0, 1), Map.of());
+    peer = standby;
+    standbySink.readToHead(standby, 0);
+    await()
+        .pollInSameThread()
+        .until(
+            () -> {
+              pollStandby();
+              return standby.suspendShards(Set.of(SHARD)).contains(SHARD);
+            });
+    pollStandby();
+    assertThat(standbySink.progressDetails).noneMatch(detail -> detail.contains("starts to read"));
+
+    server.executeSql(grant);
+    pollStandby();
+
+    assertThat(standbySink.progressDetails).contains("it starts to read table secret_1");
   }
 
   private void suspendStandby(String slotLimit) throws Exception {

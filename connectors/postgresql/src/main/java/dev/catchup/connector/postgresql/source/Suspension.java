@@ -3,6 +3,7 @@ package dev.catchup.connector.postgresql.source;
 import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.table.SchemaReader;
 import dev.catchup.connector.postgresql.table.TableLocation;
+import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.connector.support.pacing.PacingClock;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.ShardProblem;
@@ -138,12 +139,14 @@ final class Suspension implements AutoCloseable {
     }
   }
 
-  /** Returns the name of a refused table whose definition now permits an audit. */
+  /** Returns the name of a refused table whose definition and privileges now permit an audit. */
   private Optional<String> findAcceptableTable(ServerSession session) throws SQLException {
     for (TableLocation table : refusedTables) {
       try {
-        SchemaReader.readSchema(session.getConnection(), table.name(), "");
-        return Optional.of(table.name());
+        TableSchema schema = SchemaReader.readSchema(session.getConnection(), table.name(), "");
+        if (schema.relations().isReadable(session.getConnection())) {
+          return Optional.of(table.name());
+        }
       } catch (SQLException | IOException e) {
         if (session.getConnection().isClosed()) {
           throw new SQLException(e.getMessage(), e);
