@@ -137,6 +137,28 @@ class MysqlVerifyTest {
         .contains("prices MISSING -1 [CORRUPT 1.00,2027-01-07 00:00:00+00]");
   }
 
+  @Test
+  void waitsForReplicaAfterFailoverWithOnlySelectAndFewLogins() throws Exception {
+    primary.executeSql(
+        "DROP USER IF EXISTS selector",
+        "CREATE USER selector IDENTIFIED BY 'secret'",
+        "GRANT SELECT ON app.* TO selector",
+        "SET gtid_next = '00000000-0000-0000-0000-000000000001:1'",
+        "UPDATE users SET version = 1 WHERE id = 2",
+        "SET gtid_next = AUTOMATIC");
+    replica.waitUntilReplicated(primary);
+    replica.executeSql("STOP REPLICA");
+    primary.executeSql("UPDATE users SET version = 1 WHERE id = 1");
+    user = "selector";
+    String loginQuery =
+        "SELECT SUM(TOTAL_CONNECTIONS) FROM performance_schema.users WHERE USER = 'selector'";
+
+    assertThat(verifyReplica(10, Duration.ofSeconds(3)))
+        .contains("users LAGGING 20000 [CORRUPT 1]");
+
+    assertThat(Long.parseLong(primary.queryText(loginQuery))).isLessThan(15);
+  }
+
   private List<String> verifyReplica(long mibPerSecond, Duration timeout) throws Exception {
     String text =
         """

@@ -1,5 +1,7 @@
 package dev.catchup.connector.mysql.copy;
 
+import com.github.shyiko.mysql.binlog.network.ErrorCode;
+import com.github.shyiko.mysql.binlog.network.ServerException;
 import dev.catchup.connector.mysql.binlog.GtidSet;
 import dev.catchup.connector.mysql.binlog.LogOffset;
 import dev.catchup.connector.mysql.server.HostSelector;
@@ -32,6 +34,7 @@ public final class GtidWatermark implements Closeable {
   private static final int RETRIEVED_GTID_SET_COLUMN = 51;
 
   private final String sql;
+  private final boolean requiresBinlog;
   private final HostSelector sourceHosts;
   private final Backoff backoff =
       new Backoff(Duration.ofMillis(250), Duration.ofSeconds(10), System::nanoTime);
@@ -43,6 +46,15 @@ public final class GtidWatermark implements Closeable {
   private GtidSet probedGtids = new GtidSet();
 
   public GtidWatermark(Query query) {
+    this(query, true);
+  }
+
+  /**
+   * Unless {@code requiresBinlog}, a user who may not read the source's binlog gets a lower
+   * watermark, until the copy has all that the source had at the first read.
+   */
+  GtidWatermark(Query query, boolean requiresBinlog) {
+    this.requiresBinlog = requiresBinlog;
     sql = query.sql();
     sourceHosts = new HostSelector(query.source(), true);
   }
@@ -72,7 +84,14 @@ public final class GtidWatermark implements Closeable {
       }
       order.addLatestPrefix(executed);
       if (order.needsEarlierPrefix(applied)) {
-        readEarlierPrefixes(applied);
+        try {
+          readEarlierPrefixes(applied);
+        } catch (ServerException e) {
+          if (requiresBinlog || e.getErrorCode() != ErrorCode.ER_SPECIFIC_ACCESS_DENIED_ERROR) {
+            throw e;
+          }
+          unreadFileNames = List.of();
+        }
       }
       return Watermark.of(order.countAppliedPrefix(applied));
     } catch (IOException e) {

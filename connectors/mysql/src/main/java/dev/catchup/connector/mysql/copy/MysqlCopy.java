@@ -145,15 +145,9 @@ public record MysqlCopy(
             false,
             locator,
             seed,
-            session -> {
-              if (watermarkQuery.isEmpty()) {
-                return OptionalLong.empty();
-              }
-              try (GtidWatermark watermark =
-                  new GtidWatermark(permitReadOnly(watermarkQuery.get()))) {
-                return OptionalLong.of(watermark.readWatermark(session).position());
-              }
-            }));
+            watermarkQuery.isEmpty()
+                ? _ -> OptionalLong.empty()
+                : new SharedWatermark(permitReadOnly(watermarkQuery.get()))));
   }
 
   @Override

@@ -45,6 +45,14 @@ import org.jspecify.annotations.Nullable;
  * own functions are either a CRC or slower than sending the row.
  */
 public final class MysqlRowHashReader implements RowHashReader {
+  /** Reads the position of the tables on the server of {@code session}, on any thread. */
+  public interface PositionQuery extends AutoCloseable {
+    OptionalLong readPosition(Session session) throws IOException;
+
+    @Override
+    default void close() {}
+  }
+
   private static final int RANGE_COUNT = 64;
   private static final int MAX_PAGE_ROW_COUNT = 100_000;
 
@@ -56,7 +64,7 @@ public final class MysqlRowHashReader implements RowHashReader {
   private final boolean requiresPrimary;
   private final TableLocator locator;
   private final Hasher64 hasher;
-  private final ServerFollower.Operation<OptionalLong> positionQuery;
+  private final PositionQuery positionQuery;
   private final Queue<HostSelector> idleHosts = new ConcurrentLinkedQueue<>();
   private final Map<ShardId, TableSchema> schemas = new ConcurrentHashMap<>();
 
@@ -68,7 +76,7 @@ public final class MysqlRowHashReader implements RowHashReader {
       boolean requiresPrimary,
       TableLocator locator,
       long seed,
-      ServerFollower.Operation<OptionalLong> positionQuery) {
+      PositionQuery positionQuery) {
     this.server = server;
     this.requiresPrimary = requiresPrimary;
     this.locator = locator;
@@ -110,7 +118,7 @@ public final class MysqlRowHashReader implements RowHashReader {
 
   @Override
   public OptionalLong readPosition(ShardId shard) throws IOException {
-    return runOperation(positionQuery);
+    return runOperation(positionQuery::readPosition);
   }
 
   @Override
@@ -144,6 +152,7 @@ public final class MysqlRowHashReader implements RowHashReader {
   @Override
   public void close() {
     idleHosts.forEach(HostSelector::close);
+    positionQuery.close();
   }
 
   /** Reads ranges of keys in pages. Each page is a transaction. */
