@@ -72,4 +72,32 @@ class MysqlCopyScrubTest {
           assertThat(follower.getStatus(0).problem()).isNull();
         });
   }
+
+  @Test
+  void sendsTwoQueriesForEachUnchangedSmallTable() throws IOException {
+    long startCount = countQueries();
+
+    follower.completeScrubPass();
+
+    assertThat(countQueries() - startCount).isEqualTo(4);
+  }
+
+  @Test
+  void findsColumnThatWasAddedWithoutTheBinlog() throws IOException {
+    follower.setUnavailableShardConsumer(_ -> {});
+    Object rows = List.copyOf(follower.getRecorder().getRows(1));
+    fixture.server.executeUnlogged("ALTER TABLE t_1 ADD extra int DEFAULT 7");
+
+    follower.completeScrubPass();
+
+    follower.readUntil(
+        () -> assertThat(follower.getRecorder().getRows(1)).hasSize(1).isNotEqualTo(rows));
+  }
+
+  private long countQueries() throws IOException {
+    return Long.parseLong(
+        fixture.server.queryText(
+            "SELECT SUM(COUNT_STAR) FROM performance_schema.events_statements_summary_by_user_by_event_name"
+                + " WHERE USER = 'catchup' AND EVENT_NAME LIKE 'statement/sql/%'"));
+  }
 }

@@ -7,7 +7,7 @@ import dev.catchup.connector.mysql.binlog.RowsEvent;
 import dev.catchup.connector.mysql.binlog.TransactionStart;
 import dev.catchup.connector.mysql.server.Session;
 import dev.catchup.connector.mysql.table.Row;
-import dev.catchup.connector.mysql.table.SchemaReader;
+import dev.catchup.connector.mysql.table.SchemaCache;
 import dev.catchup.connector.mysql.table.TableName;
 import dev.catchup.connector.mysql.table.TableSchema;
 import dev.catchup.connector.mysql.token.LogPoint;
@@ -58,6 +58,7 @@ public final class FollowedTable {
   private final ShardId shard;
   private final TableName name;
   private final Backoff backoff = new Backoff();
+  private final SchemaCache schemaCache = new SchemaCache();
   private State state = State.INVALID;
   private String cause = "it has not been read yet";
   private String historySuffix = "";
@@ -302,7 +303,7 @@ public final class FollowedTable {
       return;
     }
     try {
-      schema = SchemaReader.readSchema(session, name);
+      schema = schemaCache.refreshSchema(session, name);
       if (schema.computeHash() != schemaHash) {
         invalidateRows("its columns have changed");
       }
@@ -333,7 +334,7 @@ public final class FollowedTable {
     long startNanos = System.nanoTime();
     try {
       if (state == State.INVALID) {
-        TableSchema newSchema = SchemaReader.readSchema(session, name);
+        TableSchema newSchema = schemaCache.readSchema(session, name);
         if (subset != null) {
           subset.checkKeyNames(newSchema.listKeyNames());
         }

@@ -16,6 +16,9 @@ import java.util.regex.Pattern;
 
 /** Reads a table's schema from the catalog, and refuses a table that cannot be audited. */
 public final class SchemaReader {
+  /** {@code definition} was read before the columns and the key of {@code schema}. */
+  record Description(TableSchema schema, String definition) {}
+
   private static final Pattern LABEL =
       Pattern.compile("'((?:[^'\\\\]++|''|\\\\.)*+)'", Pattern.DOTALL);
   private static final Pattern LABEL_ESCAPE = Pattern.compile("['\\\\](.)", Pattern.DOTALL);
@@ -41,15 +44,19 @@ public final class SchemaReader {
 
   /** Returns the schema of a table whose changes are followed in the binlog. */
   public static TableSchema readSchema(Session session, TableName name) throws IOException {
-    return readSchema(session, name, true);
+    return describeTable(session, name, true).schema();
   }
 
   /** Like {@link #readSchema}, for a reader that only compares the bytes of two queries. */
   public static TableSchema readQueriedSchema(Session session, TableName name) throws IOException {
-    return readSchema(session, name, false);
+    return describeTable(session, name, false).schema();
   }
 
-  private static TableSchema readSchema(Session session, TableName name, boolean isFollowed)
+  static String readDefinition(Session session, TableName name) throws IOException {
+    return session.queryRows("SHOW CREATE TABLE " + name.formatSql()).getFirst().get(1);
+  }
+
+  static Description describeTable(Session session, TableName name, boolean isFollowed)
       throws IOException {
     if (TablePatterns.hasWildcard(name.table()) && !canListTables(session, name.schema())) {
       throw new ConfigurationMismatchException(
@@ -72,8 +79,7 @@ public final class SchemaReader {
     if (isFollowed && !table.getFirst().equals("InnoDB")) {
       throw createMismatch(name, "is not an InnoDB table; convert it, or exclude it");
     }
-    String definition =
-        session.queryRows("SHOW CREATE TABLE " + name.formatSql()).getFirst().get(1);
+    String definition = readDefinition(session, name);
     if (isFollowed && CASCADE.matcher(definition).find() && !ServerSettings.logsCascades(session)) {
       throw createMismatch(
           name,
@@ -106,7 +112,7 @@ public final class SchemaReader {
     for (Column column : (isFollowed ? schema : schema.selectKeyColumns()).columns()) {
       checkColumn(name, column);
     }
-    return schema;
+    return new Description(schema, definition);
   }
 
   /**
