@@ -1,5 +1,6 @@
 package dev.catchup.connector.mysql;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -16,24 +17,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scans of a table end, at a cost that is linear in its size. */
 class MysqlScanTest extends SourceTestBase {
+  private static final int ROW_COUNT = 40_000;
+
   @ParameterizedTest
   @ValueSource(strings = {"kind, id", "kind DESC, id", "tenant, kind, id"})
   void readsEachRowOfEnumKeyOnce(String key) throws IOException {
-    int rowCount = 40_000;
-    server.executeSql(
-        "CREATE TABLE t (tenant int, kind enum('z', 'a', 'm'), id int, PRIMARY KEY (" + key + "))",
-        "SET cte_max_recursion_depth = " + rowCount,
-        // IGNORE admits the number 0, which has no label.
-        ("INSERT IGNORE INTO t WITH RECURSIVE numbers (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM"
-                + " numbers WHERE i < %d) SELECT 1, i %% 4, i FROM numbers")
-            .formatted(rowCount));
-    // The plan depends on the statistics, which the server would compute at some later time.
+    fillEnumTable(key);
     server.executeSql("ANALYZE TABLE t");
-    long startCount = countRowReads();
 
-    assertThat(readRecords()).hasSize(rowCount);
-
-    assertThat(countRowReads() - startCount).isLessThan(rowCount * 5L / 4);
+    assertReadsEachRowOnce();
   }
 
   @Test
@@ -105,6 +97,33 @@ class MysqlScanTest extends SourceTestBase {
     }
 
     assertThat(readRecords()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "remainder-r8-18", withExceptions = AssertionError.class)
+  void readsEachRowOfEnumKeyOnceWithoutStatistics() throws IOException {
+    fillEnumTable("tenant, kind, id");
+
+    assertReadsEachRowOnce();
+  }
+
+  private void fillEnumTable(String key) throws IOException {
+    server.executeSql(
+        "CREATE TABLE t (tenant int, kind enum('z', 'a', 'm'), id int, PRIMARY KEY (%s)) STATS_AUTO_RECALC = 0"
+            .formatted(key),
+        "SET cte_max_recursion_depth = " + ROW_COUNT,
+        // IGNORE admits the number 0, which has no label.
+        ("INSERT IGNORE INTO t WITH RECURSIVE numbers (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM"
+                + " numbers WHERE i < %d) SELECT 1, i %% 4, i FROM numbers")
+            .formatted(ROW_COUNT));
+  }
+
+  private void assertReadsEachRowOnce() throws IOException {
+    long startCount = countRowReads();
+
+    assertThat(readRecords()).hasSize(ROW_COUNT);
+
+    assertThat(countRowReads() - startCount).isLessThan(ROW_COUNT * 5L / 4);
   }
 
   private void waitForProcess(String condition) {
