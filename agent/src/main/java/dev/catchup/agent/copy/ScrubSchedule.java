@@ -1,5 +1,6 @@
 package dev.catchup.agent.copy;
 
+import dev.catchup.spi.copy.PacedScrub;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
 import dev.catchup.spi.copy.Scrub;
@@ -17,7 +18,11 @@ public final class ScrubSchedule {
   /** What recent steps have read, and how long they waited for the store and for the limit. */
   private record Effort(double byteCount, double readSeconds, double throttledSeconds) {}
 
-  private static final double PASS_PERIODS = 0.1;
+  private static final double MIN_PASS_PERIODS = 0.1;
+
+  /** For a pass at the reader's preferred rate. Such passes read 1.4 times as much in a period. */
+  private static final double MAX_PASS_PERIODS = 0.4;
+
   private static final double DETECTION_PERIODS = 1.1;
 
   /** At the default period of 40 s this leaves 5 s to report a flipped bit within a minute. */
@@ -33,6 +38,7 @@ public final class ScrubSchedule {
   private volatile Duration rescanExcess = Duration.ZERO;
   private volatile long passByteCount;
   private volatile boolean isPaused;
+  private volatile double preferredBytesPerSecond = Double.POSITIVE_INFINITY;
   private volatile Effort effort = new Effort(0, 0, 0);
   private volatile @Nullable String failure;
 
@@ -48,6 +54,11 @@ public final class ScrubSchedule {
 
   void setPaused(boolean newIsPaused) {
     isPaused = newIsPaused;
+  }
+
+  /** See {@link PacedScrub#getPreferredBytesPerSecond}. */
+  void setPreferredRate(double bytesPerSecond) {
+    preferredBytesPerSecond = bytesPerSecond;
   }
 
   /** Returns whether the period has become shorter, so that the planned pause may be too long. */
@@ -66,7 +77,12 @@ public final class ScrubSchedule {
   /** Returns the time that reading {@code byteCount} of a pass of {@code totalByteCount} takes. */
   Duration recordStep(long byteCount, long totalByteCount) {
     passByteCount = totalByteCount;
-    return scalePeriod(PASS_PERIODS * Math.min(1, byteCount / (totalByteCount + 1.0)));
+    return scalePeriod(planPassPeriods() * Math.min(1, byteCount / (totalByteCount + 1.0)));
+  }
+
+  /** Returns the bytes per second at which a pass ends as planned. */
+  double computePlannedRate() {
+    return 1e9 * passByteCount / scalePeriod(planPassPeriods()).toNanos();
   }
 
   /** Adds a successful step to the measurements from which {@link #findProblem} advises. */
@@ -88,7 +104,7 @@ public final class ScrubSchedule {
 
   /** Returns the time from the end of a pass to the start of the next; may be negative. */
   Duration computePause(Duration passDuration) {
-    Duration nominalDuration = scalePeriod(PASS_PERIODS);
+    Duration nominalDuration = scalePeriod(planPassPeriods());
     Duration nextDuration =
         passDuration.compareTo(nominalDuration) > 0 ? passDuration : nominalDuration;
     return scalePeriod(DETECTION_PERIODS)
@@ -133,6 +149,11 @@ public final class ScrubSchedule {
             .formatted(need, formatRate((double) maxBytesPerSecond), periodAdvice)
         : "%s, but the store delivers %s. Raise %s"
             .formatted(need, formatRate(storeRate), periodAdvice);
+  }
+
+  private double planPassPeriods() {
+    double preferredPeriods = 1e9 * passByteCount / preferredBytesPerSecond / period.toNanos();
+    return Math.clamp(preferredPeriods, MIN_PASS_PERIODS, MAX_PASS_PERIODS);
   }
 
   private static String formatRate(double bytesPerSecond) {

@@ -1,5 +1,6 @@
 package dev.catchup.agent.copy;
 
+import dev.catchup.spi.copy.PacedScrub;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.agent.support.PeriodicThread;
 import dev.catchup.spi.ScrubCoverage;
@@ -32,6 +33,9 @@ final class Scrubber implements AutoCloseable {
     this.scrub = scrub;
     this.schedule = schedule;
     this.byteLimiter = byteLimiter;
+    if (scrub instanceof PacedScrub paced) {
+      schedule.setPreferredRate(paced.getPreferredBytesPerSecond());
+    }
   }
 
   /** Dates the reads by a pass of an earlier process, until the first one of this. */
@@ -73,7 +77,10 @@ final class Scrubber implements AutoCloseable {
     passStartNanos = OptionalLong.of(startNanos);
     Scrub.Step step;
     try {
-      step = scrub.scrubStorage(STEP_BYTE_COUNT);
+      step =
+          scrub instanceof PacedScrub paced && isCheckedSince(requestedNanos)
+              ? paced.scrubStorage(STEP_BYTE_COUNT, schedule.computePlannedRate())
+              : scrub.scrubStorage(STEP_BYTE_COUNT);
     } catch (IOException e) {
       if (!thread.isClosed()) {
         LOGGER.warn("A step of the scrub failed: {}", e.toString());

@@ -1,6 +1,7 @@
 package dev.catchup.agent.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.catchup.spi.copy.Scrub;
 import java.time.Duration;
@@ -47,6 +48,19 @@ class ScrubScheduleTest {
     schedule.setRescanDuration(Duration.ofSeconds(rescanSeconds));
 
     assertThat(schedule.computePause(Duration.ofSeconds(4))).hasSeconds(expectedPauseSeconds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"64, 16, 36", "320, 32, 30", "5120, 320, 24"})
+  void plansLongerPassAtPreferredRateWithinTheSameDetectionTime(
+      long mibCount, double expectedMibPerSecond, double expectedPauseSeconds) {
+    schedule.setPreferredRate(32 << 20);
+    schedule.recordStep(0, mibCount << 20);
+
+    assertThat(schedule.computePlannedRate() / (1 << 20))
+        .isCloseTo(expectedMibPerSecond, within(0.01));
+    assertThat(schedule.computePause(Duration.ofSeconds(4)).toMillis() / 1e3)
+        .isCloseTo(expectedPauseSeconds, within(0.01));
   }
 
   private void recordStep(long readMillis, long throttledMillis) {

@@ -48,10 +48,12 @@ final class ProductProcess implements AutoCloseable {
 
   /** Returns the resident memory that no file backs. */
   long readAnonymousBytes() throws IOException {
-    return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
-        .filter(line -> line.startsWith("RssAnon:"))
-        .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
-        .sum();
+    return 1024 * readCounter("status", "RssAnon:");
+  }
+
+  /** Returns the bytes that the process has read with system calls. */
+  long countReadBytes() throws IOException {
+    return readCounter("io", "rchar:");
   }
 
   /** Returns the processes that the command has started, such as the nodes of a testbed. */
@@ -77,6 +79,13 @@ final class ProductProcess implements AutoCloseable {
   public void close() {
     process.destroyForcibly().onExit().join();
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
+  }
+
+  private long readCounter(String fileName, String prefix) throws IOException {
+    return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), fileName)).stream()
+        .filter(line -> line.startsWith(prefix))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
   }
 
   private static ProcessBuilder createBuilder(@Nullable String maxHeap, String... arguments) {

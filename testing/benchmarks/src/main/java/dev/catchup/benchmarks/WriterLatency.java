@@ -1,14 +1,13 @@
 package dev.catchup.benchmarks;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
 
 /**
- * Measures what a copy agent adds to the latency of single writes to its stores. The agent is
- * stopped with SIGSTOP in every other window.
+ * Measures what a copy agent adds to the latency of single writes to its stores. The writes between
+ * two scrubs are the control for those during one. At the end the agent is stopped with SIGSTOP.
  */
 record WriterLatency(ProductProcess agent, Write write, int writesPerSecond) {
   /** Applies one entry. */
@@ -16,28 +15,35 @@ record WriterLatency(ProductProcess agent, Write write, int writesPerSecond) {
     void run(long index) throws Exception;
   }
 
-  /** One cycle of the scrub. */
-  private static final Duration ON_DURATION = Duration.ofSeconds(44);
+  /** Two cycles of the scrub. */
+  private static final Duration ON_DURATION = Duration.ofSeconds(80);
 
-  private static final Duration OFF_DURATION = Duration.ofSeconds(12);
+  private static final Duration OFF_DURATION = Duration.ofSeconds(20);
+  private static final Duration WINDOW_DURATION = Duration.ofMillis(250);
 
-  /** A resumed agent reads its backlog in this time. */
-  private static final Duration SETTLING_DURATION = Duration.ofSeconds(8);
-
-  private static final int WINDOW_COUNT = 5;
+  /** Following the WAL takes less in a window. */
+  private static final long MIN_SCRUB_BYTE_COUNT = 4 << 20;
 
   void measureLatency() throws Exception {
-    List<Histogram> offWindows = new ArrayList<>();
-    List<Histogram> onWindows = new ArrayList<>();
-    for (int index = 0; index < WINDOW_COUNT; index++) {
-      boolean isOn = index % 2 == 1;
-      agent.setPaused(!isOn);
-      runWrites(isOn ? SETTLING_DURATION : SETTLING_DURATION.dividedBy(4));
-      (isOn ? onWindows : offWindows).add(runWrites(isOn ? ON_DURATION : OFF_DURATION));
+    runWrites(Duration.ofSeconds(3));
+    Histogram on = new Histogram(3);
+    Histogram scrubbing = new Histogram(3);
+    List<Histogram> pauses = List.of(new Histogram(3), new Histogram(3));
+    for (int index = 0; index < ON_DURATION.dividedBy(WINDOW_DURATION); index++) {
+      long startByteCount = agent.countReadBytes();
+      Histogram window = runWrites(WINDOW_DURATION);
+      boolean isScrubbing = agent.countReadBytes() - startByteCount >= MIN_SCRUB_BYTE_COUNT;
+      (isScrubbing ? scrubbing : pauses.get(index / 16 % 2)).add(window);
+      on.add(window);
     }
+    agent.setPaused(true);
+    Histogram off = runWrites(OFF_DURATION);
     agent.setPaused(false);
-    printWindows("off", offWindows);
-    printWindows("on", onWindows);
+    printLatency("agent running", on);
+    printLatency("during scrubs", scrubbing);
+    printLatency("between scrubs, even 4 s", pauses.getFirst());
+    printLatency("between scrubs, odd 4 s", pauses.getLast());
+    printLatency("agent stopped", off);
   }
 
   /** Returns the duration of each call in nanoseconds. A write that is late is not made up for. */
@@ -55,15 +61,13 @@ record WriterLatency(ProductProcess agent, Write write, int writesPerSecond) {
     return histogram;
   }
 
-  private static void printWindows(String name, List<Histogram> windows) {
-    Histogram all = new Histogram(3);
-    windows.forEach(all::add);
+  private static void printLatency(String name, Histogram histogram) {
     System.out.printf(
         Locale.ROOT,
-        "writer, agent %s: p50 %.1f us, p99 %.1f us; p99 by window %s%n",
+        "writer, %s: p50 %.1f us, p99 %.1f us, %d writes%n",
         name,
-        all.getValueAtPercentile(50) / 1e3,
-        all.getValueAtPercentile(99) / 1e3,
-        windows.stream().map(window -> window.getValueAtPercentile(99) / 1e3).toList());
+        histogram.getValueAtPercentile(50) / 1e3,
+        histogram.getValueAtPercentile(99) / 1e3,
+        histogram.getTotalCount());
   }
 }

@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.catchup.connector.contract.ServerProbe;
@@ -29,6 +30,11 @@ final class ProxiedServer implements ServerProbe, AutoCloseable {
   String getUrl() {
     return server.getUrl().replace(":" + server.getPort(), ":" + proxy.getPort())
         + "&sslmode=disable&socketTimeout=5";
+  }
+
+  /** Adds each request to {@code count}, until the result is closed. */
+  Fault countRequests(AtomicInteger count) {
+    return proxy.stallRequests(_ -> count.incrementAndGet() < 0);
   }
 
   @Override

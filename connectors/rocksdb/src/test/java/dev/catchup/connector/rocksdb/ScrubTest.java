@@ -1,5 +1,9 @@
 package dev.catchup.connector.rocksdb;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import dev.catchup.connector.support.file.FileScan;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -197,6 +201,38 @@ class ScrubTest extends StoreTestBase {
     store.flush();
     assertThat(mirror.completeScrubPass()).isEqualTo(Files.size(store.listTableFiles().getFirst()));
     assertMirrorMatchesStore();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void findsDamageWithTheSmallestReadsThatReachTheRate() throws Exception {
+    openUncachedStore(false);
+    putEntries(0, 40_000, "old");
+    store.flush();
+    mirror.readEntries();
+    Path file = store.listTableFiles().getFirst();
+    long blockCount = Files.size(file) / FileScan.BLOCK_SIZE;
+
+    assertThat(countReadsOfPass(1e18)).isLessThan(blockCount / 2);
+    assertThat(countReadsOfPass(1)).isGreaterThan(blockCount);
+
+    TestStore.flipBit(file, "old-0-39000");
+    mirror.completePacedScrubPass(1);
+    assertThat(mirror.readEntries()).doesNotContainKey("d/0/key-39000");
+  }
+
+  /** Counts a pass that follows enough others for the size of its reads to be steady. */
+  private long countReadsOfPass(double bytesPerSecond) throws IOException {
+    long startCount = 0;
+    for (int pass = 0; pass < 5; pass++) {
+      startCount = countReadCalls();
+      mirror.completePacedScrubPass(bytesPerSecond);
+    }
+    return countReadCalls() - startCount;
+  }
+
+  private static long countReadCalls() throws IOException {
+    return Long.parseLong(Files.readAllLines(Path.of("/proc/thread-self/io")).get(2).split(" ")[1]);
   }
 
   private void openUncachedStore(boolean hasBloomFilter) throws Exception {

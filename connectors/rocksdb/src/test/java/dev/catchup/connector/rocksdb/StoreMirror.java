@@ -94,6 +94,10 @@ final class StoreMirror implements EntryListener, Closeable {
     scrubber.scrubFiles(1);
   }
 
+  void completePacedScrubPass(double bytesPerSecond) throws IOException {
+    assertThat(scrubber.scrubFiles(Long.MAX_VALUE, bytesPerSecond).isPassComplete()).isTrue();
+  }
+
   long completeScrubPass() throws IOException {
     Scrub.Step step = scrubber.scrubFiles(Long.MAX_VALUE);
     assertThat(step.isPassComplete()).isTrue();

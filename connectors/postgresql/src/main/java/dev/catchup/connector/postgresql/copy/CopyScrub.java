@@ -1,5 +1,9 @@
 package dev.catchup.connector.postgresql.copy;
 
+import dev.catchup.connector.support.pacing.ReadSizer;
+import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.scan.RowCursor;
+import java.io.InterruptedIOException;
 import dev.catchup.connector.postgresql.integrity.IntegrityScrub;
 import dev.catchup.spi.copy.Scrub;
 import java.io.IOException;
@@ -18,12 +22,22 @@ import java.util.concurrent.locks.LockSupport;
  * indexes, into a pass over the copy. Confined to the scrub's thread.
  */
 final class CopyScrub {
+  /** What the smallest fetches deliver on loopback; see journal/copy-write-latency.md. */
+  static final double PREFERRED_BYTES_PER_SECOND = 32 << 20;
+
+  /** Below these sizes, the server spends more time on the request than on its data. */
+  private static final int MIN_FETCH_BYTE_COUNT = 8 << 10;
+
+  private static final int MIN_PAGE_CHECK_BYTE_COUNT = 64 << 10;
+
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final List<CopyTable> tables;
   private final IntegrityScrub integrity;
   private final Deque<CopyTable> remainingTables = new ArrayDeque<>();
   private final Map<CopyTable, Long> byteCountsByTable = new HashMap<>();
+  private final ReadSizer rowSizer = new ReadSizer(MIN_FETCH_BYTE_COUNT, RowCursor.BULK_FETCH_BYTE_COUNT);
+  private final ReadSizer pageSizer = new ReadSizer(MIN_PAGE_CHECK_BYTE_COUNT, RowCursor.BULK_FETCH_BYTE_COUNT);
 
   private boolean hasReadRows;
 
@@ -33,11 +47,23 @@ final class CopyScrub {
   }
 
   Scrub.Step scrubStorage(long maxByteCount) throws IOException {
+    return runStep(maxByteCount, RowCursor.BULK_FETCH_BYTE_COUNT);
+  }
+
+  Scrub.Step scrubStorage(long maxByteCount, double bytesPerSecond) throws IOException {
+    ReadSizer sizer = hasReadRows ? pageSizer : rowSizer;
+    long startNanos = System.nanoTime();
+    Scrub.Step step = runStep(maxByteCount, sizer.getByteCount());
+    sizer.recordStep(step.readByteCount(), System.nanoTime() - startNanos, bytesPerSecond);
+    return step;
+  }
+
+  private Scrub.Step runStep(long maxByteCount, int fetchByteCount) throws IOException {
     if (tables.stream().noneMatch(CopyTable::isFollowing)) {
       return waitForFeed();
     }
     if (!hasReadRows) {
-      Scrub.Step step = scrubRows(maxByteCount);
+      Scrub.Step step = scrubRows(maxByteCount, fetchByteCount);
       hasReadRows = step.isPassComplete();
       return new Scrub.Step(step.readByteCount(), step.passByteCount(), false);
     }
@@ -46,15 +72,23 @@ final class CopyScrub {
     if (tableName.isEmpty()) {
       integrity.beginPass(tables.stream().map(table -> table.getLocation().name()).toList());
     } else {
-      byteCount = checkIntegrity(tableName.get(), maxByteCount);
+      byteCount = checkIntegrity(tableName.get(), maxByteCount, fetchByteCount);
     }
     hasReadRows = integrity.findCurrentTable().isPresent();
     return new Scrub.Step(byteCount, sumByteCounts(), !hasReadRows, integrity.getCoverage());
   }
 
-  private long checkIntegrity(String tableName, long maxByteCount) throws IOException {
+  private long checkIntegrity(String tableName, long maxByteCount, int fetchByteCount) throws IOException {
     try {
-      return integrity.runStep(maxByteCount);
+      long byteCount = 0;
+      do {
+        Database.checkInterrupt();
+        byteCount += integrity.runStep(Math.min(maxByteCount, fetchByteCount));
+      } while (byteCount < maxByteCount
+          && integrity.findCurrentTable().equals(Optional.of(tableName)));
+      return byteCount;
+    } catch (InterruptedIOException e) {
+      throw e;
     } catch (IOException e) {
       if (tables.size() == 1) {
         throw e;
@@ -67,14 +101,14 @@ final class CopyScrub {
     }
   }
 
-  private Scrub.Step scrubRows(long maxByteCount) throws IOException {
+  private Scrub.Step scrubRows(long maxByteCount, int fetchByteCount) throws IOException {
     if (remainingTables.isEmpty()) {
       remainingTables.addAll(tables);
       byteCountsByTable.keySet().retainAll(Set.copyOf(remainingTables));
     }
     for (int count = remainingTables.size(); count > 0; count--) {
       CopyTable table = remainingTables.getFirst();
-      Scrub.Step step = runStep(table, maxByteCount);
+      Scrub.Step step = scrubTable(table, maxByteCount, fetchByteCount);
       if (step.isPassComplete() || step.readByteCount() == 0) {
         remainingTables.removeFirst();
       }
@@ -87,9 +121,9 @@ final class CopyScrub {
     return waitForFeed();
   }
 
-  private Scrub.Step runStep(CopyTable table, long maxByteCount) throws IOException {
+  private Scrub.Step scrubTable(CopyTable table, long maxByteCount, int fetchByteCount) throws IOException {
     // A table that keeps failing must not leave the others overdue. Alone, it is spared a new scan.
-    Scrub.Step step = table.scrubTable(maxByteCount, tables.size() > 1);
+    Scrub.Step step = table.scrubTable(maxByteCount, fetchByteCount, tables.size() > 1);
     if (step == null) {
       return new Scrub.Step(0, 0, true);
     }

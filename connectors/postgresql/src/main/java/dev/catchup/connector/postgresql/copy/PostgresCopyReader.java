@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql.copy;
 
+import dev.catchup.spi.copy.PacedScrub;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -52,7 +53,7 @@ import org.slf4j.LoggerFactory;
 final class PostgresCopyReader
     implements CopyReader,
         CopyShardSelection,
-        Scrub,
+        PacedScrub,
         KeyListing,
         RecordLookup,
         SchemaDependent,
@@ -179,6 +180,16 @@ final class PostgresCopyReader
   @Override
   public Scrub.Step scrubStorage(long maxByteCount) throws IOException {
     return scrub.scrubStorage(maxByteCount);
+  }
+
+  @Override
+  public Scrub.Step scrubStorage(long maxByteCount, double bytesPerSecond) throws IOException {
+    return scrub.scrubStorage(maxByteCount, bytesPerSecond);
+  }
+
+  @Override
+  public double getPreferredBytesPerSecond() {
+    return CopyScrub.PREFERRED_BYTES_PER_SECOND;
   }
 
   @Override

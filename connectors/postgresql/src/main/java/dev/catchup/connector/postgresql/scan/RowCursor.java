@@ -18,6 +18,9 @@ public final class RowCursor implements AutoCloseable {
 
   private static final int MAX_FETCH_SIZE = 8192;
 
+  /** What a row takes in a page besides its values. */
+  private static final int ROW_OVERHEAD_BYTE_COUNT = 32;
+
   private final Connection connection;
   private final TableSchema schema;
   private final int fetchByteCount;
@@ -50,7 +53,7 @@ public final class RowCursor implements AutoCloseable {
     }
     bufferedRowCount--;
     StoredRow stored = schema.readRow(result);
-    maxRowByteCount = Math.max(maxRowByteCount, stored.row().countBytes());
+    maxRowByteCount = Math.max(maxRowByteCount, ROW_OVERHEAD_BYTE_COUNT + stored.row().countBytes());
     return requireKey(schema, stored);
   }
 

@@ -1,5 +1,6 @@
 package dev.catchup.connector.rocksdb.scrub;
 
+import dev.catchup.connector.support.pacing.ReadSizer;
 import dev.catchup.connector.rocksdb.key.KeyRange;
 import dev.catchup.connector.rocksdb.key.KeySpace;
 import dev.catchup.connector.rocksdb.log.LogFile;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
 
 /** Verifies live SST files and unflushed WAL files against the engine's checksums, file by file. */
 public final class Scrubber {
+  /** What the smallest reads deliver on a local disk; see journal/copy-write-latency.md. */
+  public static final double PREFERRED_BYTES_PER_SECOND = 256 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
   /** Bounds the delay of a report, and the burst beyond the I/O budget. */
@@ -91,6 +95,11 @@ public final class Scrubber {
   /** For each file, its checksum when the engine found it intact. SST files never change. */
   private final Map<TableFile, Long> intactChecksumsByFile = new HashMap<>();
 
+  private final ReadSizer readSizer = new ReadSizer(FileScan.BLOCK_SIZE, FileScan.BUFFER_SIZE);
+
+  /** That of the present step. */
+  private int readSize;
+
   private volatile boolean hasCompletedPass;
 
   public Scrubber(Path directory, KeySpace keySpace) {
@@ -121,6 +130,21 @@ public final class Scrubber {
 
   /** Verifies whole files until {@code maxByteCount} is reached or the pass is complete. */
   public synchronized Scrub.Step scrubFiles(long maxByteCount) throws IOException {
+    readSize = FileScan.BUFFER_SIZE;
+    return runStep(maxByteCount);
+  }
+
+  /** Uses the smallest reads that reach {@code bytesPerSecond}; a writer's sync waits for one. */
+  public synchronized Scrub.Step scrubFiles(long maxByteCount, double bytesPerSecond)
+      throws IOException {
+    readSize = readSizer.getByteCount();
+    long startNanos = System.nanoTime();
+    Scrub.Step step = runStep(maxByteCount);
+    readSizer.recordStep(step.readByteCount(), System.nanoTime() - startNanos, bytesPerSecond);
+    return step;
+  }
+
+  private Scrub.Step runStep(long maxByteCount) throws IOException {
     Scrub.Step step = queue.scrubStorage(maxByteCount);
     if (step.isPassComplete()) {
       publishDiskRanges();
@@ -222,6 +246,7 @@ public final class Scrubber {
       FileScan scan =
           new FileScan(
               path, _ -> DirectIo.openChannel(diskPath), 0, Files.size(diskPath), CRC32C::new);
+      scan.setReadSize(readSize);
       scan.readBytes(Long.MAX_VALUE);
       FileScan.Checksums checksums = scan.getChecksums();
       Damage known = damageByFileNumber.get(file.number());

@@ -35,7 +35,8 @@ public final class FileScan {
   /** Each read begins at a multiple of this, which direct I/O requires of common file systems. */
   public static final int BLOCK_SIZE = 64 << 10;
 
-  private static final int BUFFER_SIZE = 16 * BLOCK_SIZE;
+  /** The largest read. */
+  public static final int BUFFER_SIZE = 16 * BLOCK_SIZE;
 
   private final Path path;
   private final DiskOpener diskOpener;
@@ -44,6 +45,7 @@ public final class FileScan {
   private final long startOffset;
   private long endOffset;
   private long offset;
+  private int readSize = BUFFER_SIZE;
 
   public FileScan(
       Path path,
@@ -58,6 +60,11 @@ public final class FileScan {
     offset = startOffset;
     diskChecksum = algorithm.get();
     servedChecksum = algorithm.get();
+  }
+
+  /** Limits each read of the disk to {@code byteCount}, rounded up to the end of a block. */
+  public void setReadSize(int byteCount) {
+    readSize = (int) roundUpToBlock(byteCount);
   }
 
   public boolean isComplete() {
@@ -106,9 +113,12 @@ public final class FileScan {
       throws IOException {
     int padding = (int) (offset % BLOCK_SIZE);
     long blockOffset = offset - padding;
-    disk.read(
-        buffer.clear().limit((int) Math.min(buffer.capacity(), stepEnd - blockOffset)),
-        blockOffset);
+    int length = (int) Math.min(buffer.capacity(), stepEnd - blockOffset);
+    buffer.clear();
+    do {
+      buffer.limit(Math.min(length, buffer.position() + readSize));
+      disk.read(buffer, blockOffset + buffer.position());
+    } while (!buffer.hasRemaining() && buffer.position() < length);
     if (buffer.hasRemaining()) {
       endOffset = Math.clamp(blockOffset + buffer.position(), offset, endOffset);
     }

@@ -29,10 +29,18 @@ class FileScanTest {
   })
   void computesChecksumsOfAnyRangeInAnySteps(int start, int end, long stepByteCount)
       throws IOException {
+    for (int readSize : new int[] {1, 150_000, FileScan.BUFFER_SIZE}) {
+      assertChecksums(start, end, stepByteCount, readSize);
+    }
+  }
+
+  private void assertChecksums(int start, int end, long stepByteCount, int readSize)
+      throws IOException {
     byte[] bytes = createBytes();
     Path path = Files.write(directory.resolve("file"), bytes);
     int expectedCount = Math.max(0, Math.min(end, FILE_SIZE) - start);
     FileScan scan = new FileScan(path, DirectIo::openChannel, start, end, CRC32C::new);
+    scan.setReadSize(readSize);
 
     long readByteCount = 0;
     while (!scan.isComplete()) {
