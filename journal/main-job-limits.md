@@ -104,3 +104,21 @@ and single machines of the last (up to 38%). [The manual](../docs/performance.md
 | A source agent's restart | Its broker's replicas are `rebuilding` for 20 s, while the source role restarts on the same cores ([scale-r7-2](bugs/scale-r7-2.md)) |
 | Freshness at real density | 614 of the 842 counted samples were in the first 30 s of the load, and 228 were `scrub_overdue`. The two printed stretches were in views with flipped bits, for which RocksDB still scans the shard (1,261 CPU s) |
 | The source agents' CPU time | 32 µs per write at real density, against 22 and 27 at `135288ad` with other sizes and machines. A third was in the kernel, and half in no thread that the summary lists. The [parallel scrub](kafka-log-connector.md#freshness-at-peak-load) of the brokers' logs is the first suspect; no run isolates it |
+
+## One machine, alternating with the release
+
+`ledgerfield-failures.yaml` ran on an otherwise idle machine of 32 vCPUs, with the testbed of `d23fb631`. **All six runs failed.** The first lost 155 s to its host, and the others 7 to 27 s.
+
+| | `04327ffc` | `d23fb631` |
+|---|---|---|
+| `verified_too_high`; `wrong_lag` | 18,341, 5,455, 7,953; 8, 0, 0 | None |
+| Fresh verdicts (%) | 84.7, 95.3, 92.0 | 89.6, 90.5, 91.9 |
+| Thousands of samples over 5 s old | 894, 130, 481 | 824, 732, 811 |
+| Thousands of samples `scrub_overdue` | 571, 319, 264 | 121, 135, 0 |
+| Longest time without a fresh verdict (s) | 95, 46, 83 | 62, 58, 51 |
+| Damaged record without an outage, p99 (s) | 8.0, 3.9, 6.0 | 5.5, 6.0, 6.2 |
+| CPU seconds of the source agents | 1,269, 1,273, 1,288 | **1,422, 1,411, 1,385** |
+| Of the copy agents; of the monitors | 959, 891, 923; 336, 305, 314 | 968, 969, 908; 304, 305, 292 |
+
+**Freshness and the tail have not improved on one machine,** which the stores saturate. The auditor's CPU time rose by 6.7% at the median, and the source agents' by 11%; the limit was 5%.
+No run isolates that rise, or separates the latest changes from the earlier fixes of wrong answers.
