@@ -240,7 +240,7 @@ At 30,000 writes/s, over a tenth of the windows had a p99 above 0.39 s, off wind
 
 ## Rounds, damage, MySQL and the catch-up
 
-**Method.** The statistic, the controls and the limit are unchanged. These runs used the testbed of the commit before "Withdraw the extended latency testbed until it passes the linters".
+**Method.** The statistic, the controls and the limit are unchanged. See `docs/development/testbed.md` for the rest.
 
 | Change | Why | Rejected |
 |---|---|---|

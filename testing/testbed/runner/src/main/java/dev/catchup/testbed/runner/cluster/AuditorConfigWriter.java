@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Writes the one configuration file that all monitors and agents share. */
@@ -74,8 +75,7 @@ record AuditorConfigWriter(
 
   private Map<String, Object> declareSource() {
     Map<String, Object> source =
-        new TreeMap<>(
-            options.postgres() == null ? declareKafka() : options.postgres().declareSource());
+        new TreeMap<>(options.findDatabase().orElseGet(this::declareKafka));
     source.put("shards", scenario.topology().shardCount());
     if (options.agentsPerShard() != null) {
       source.put("agents_per_shard", options.agentsPerShard());
@@ -94,8 +94,8 @@ record AuditorConfigWriter(
   }
 
   Map<String, Object> declareViews() {
-    if (options.postgres() != null) {
-      return options.postgres().declareViews();
+    if (options.latencyStores() != null) {
+      return options.latencyStores().declareViews();
     }
     Map<String, Object> views = new LinkedHashMap<>();
     for (View view : View.values()) {
@@ -131,8 +131,14 @@ record AuditorConfigWriter(
   }
 
   private List<Map<String, Object>> declareCopies(Node copyHost) {
-    if (options.postgres() != null) {
-      return options.postgres().declareCopies();
+    if (options.latencyStores() != null) {
+      return options
+          .latencyStores()
+          .declareCopies(
+              IntStream.range(0, scenario.topology().shardCount())
+                  .filter(shard -> shard % scenario.topology().copyHostCount() == copyHost.index())
+                  .boxed()
+                  .toList());
     }
     String healthUrl = layout.createCopyHostClient(copyHost).getHealthUrl();
     List<Map<String, Object>> copies = new ArrayList<>();

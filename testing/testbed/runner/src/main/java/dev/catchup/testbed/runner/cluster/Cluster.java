@@ -71,7 +71,7 @@ public final class Cluster implements AutoCloseable {
       nodes.put(node, new ManagedNode(node, programs, layout));
     }
     topic =
-        options.postgres() == null
+        options.findDatabase().isEmpty()
             ? new SourceTopic(scenario.topology(), layout.getBootstrapServers())
             : null;
   }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param usesDefaultReadBudget whether the source agents' bulk reads are paced as by default
  * @param auditorDirectory the checkout whose agents and monitors run
  * @param usesTls whether the auditor requires TLS and a token on one machine too
- * @param postgres the stores to audit, or null for the testbed's own
+ * @param latencyStores the stores to audit, or null for the testbed's own
  * @param runsIndefinitely whether the disk usage must not depend on the scenario's duration
  */
 public record ClusterOptions(
@@ -32,8 +33,13 @@ public record ClusterOptions(
     boolean usesDefaultReadBudget,
     Path auditorDirectory,
     boolean usesTls,
-    @Nullable PostgresServers postgres,
+    @Nullable LatencyStores latencyStores,
     boolean runsIndefinitely) {
+  /** Returns the declaration of the source, unless that is the testbed's brokers. */
+  Optional<Map<String, Object>> findDatabase() {
+    return Optional.ofNullable(latencyStores).map(LatencyStores::database);
+  }
+
   public ClusterOptions withHosts(@Nullable HostList newHosts) {
     return new ClusterOptions(
         projectDirectory,
@@ -45,7 +51,7 @@ public record ClusterOptions(
         usesDefaultReadBudget,
         auditorDirectory,
         usesTls,
-        postgres,
+        latencyStores,
         runsIndefinitely);
   }
 
@@ -60,7 +66,7 @@ public record ClusterOptions(
         true,
         auditorDirectory,
         usesTls,
-        postgres,
+        latencyStores,
         runsIndefinitely);
   }
 
@@ -78,11 +84,11 @@ public record ClusterOptions(
         usesDefaultReadBudget,
         auditorDirectory,
         usesTls,
-        postgres,
+        latencyStores,
         runsIndefinitely);
   }
 
-  public ClusterOptions withPostgres(@Nullable PostgresServers servers) {
+  public ClusterOptions withLatencyStores(LatencyStores stores) {
     return new ClusterOptions(
         projectDirectory,
         workDirectory,
@@ -93,7 +99,7 @@ public record ClusterOptions(
         usesDefaultReadBudget,
         auditorDirectory,
         usesTls,
-        servers,
+        stores,
         runsIndefinitely);
   }
 
@@ -108,7 +114,7 @@ public record ClusterOptions(
         usesDefaultReadBudget,
         auditorDirectory,
         usesTls,
-        postgres,
+        latencyStores,
         true);
   }
 }

@@ -12,6 +12,8 @@ enum Arm {
   STEADY,
   /** Every source agent reads the source without a checkpoint. */
   START,
-  /** The readers read the backlog of the preceding windows, before a {@link #STEADY} one. */
+  /**
+   * The readers begin to read the backlog of the preceding windows, before a {@link #STEADY} one.
+   */
   CATCH_UP
 }

@@ -11,24 +11,26 @@ import java.util.stream.IntStream;
 
 /**
  * Gives the load's spinning thread, the rest of the runner, the source and all other processes
- * disjoint CPUs. CPU 0, which handles most interrupts, and all further CPUs stay idle.
+ * disjoint CPUs. The first CPU, which handles most interrupts, and all further ones stay idle.
  */
-record CpuPlan(List<Integer> runnerCpus, List<Integer> sourceCpus, List<Integer> otherCpus) {
-  static final int LOAD_CPU = 1;
-
-  private static final int SOURCE_START = 6;
+record CpuPlan(
+    int loadCpu, List<Integer> runnerCpus, List<Integer> sourceCpus, List<Integer> otherCpus) {
+  private static final int SOURCE_OFFSET = 6;
   private static final int OTHER_CPU_COUNT = 6;
 
-  static CpuPlan divideCpus(int cpuCount, int sourceCpuCount) {
-    int otherStart = SOURCE_START + sourceCpuCount;
+  static CpuPlan divideCpus(int firstCpu, int cpuCount, int sourceCpuCount) {
+    int loadCpu = firstCpu + 1;
+    int sourceStart = firstCpu + SOURCE_OFFSET;
+    int otherStart = sourceStart + sourceCpuCount;
     int otherEnd = otherStart + OTHER_CPU_COUNT;
     if (cpuCount < otherEnd) {
       throw new TestbedException(
           "The scenario needs %d CPUs, but this machine has %d".formatted(otherEnd, cpuCount));
     }
     return new CpuPlan(
-        listCpus(LOAD_CPU + 1, SOURCE_START),
-        listCpus(SOURCE_START, otherStart),
+        loadCpu,
+        listCpus(loadCpu + 1, sourceStart),
+        listCpus(sourceStart, otherStart),
         listCpus(otherStart, otherEnd));
   }
 

@@ -5,6 +5,7 @@ import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.runner.cluster.Cluster;
 import dev.catchup.testbed.runner.cluster.ClusterOptions;
 import dev.catchup.testbed.runner.cluster.ClusterStartup;
+import dev.catchup.testbed.runner.cluster.LatencyStores;
 import dev.catchup.testbed.runner.load.KafkaWriter;
 import dev.catchup.testbed.runner.load.StoreWriter;
 import dev.catchup.testbed.runner.process.NodeLauncher;
@@ -19,7 +20,13 @@ final class KafkaTarget implements LatencyTarget {
 
   /** G1's pauses in the brokers vary p99 by more than the limit. */
   private static final List<String> BROKER_OPTIONS =
-      List.of("-XX:-UseG1GC", "-XX:+UseZGC", "-Xms2g", "-Xmx2g", "-XX:+AlwaysPreTouch");
+      List.of(
+          "-XX:-UseG1GC",
+          "-XX:-UseSerialGC",
+          "-XX:+UseZGC",
+          "-Xms2g",
+          "-Xmx2g",
+          "-XX:+AlwaysPreTouch");
 
   private final Cluster cluster;
 
@@ -27,7 +34,11 @@ final class KafkaTarget implements LatencyTarget {
       throws IOException, InterruptedException {
     cluster =
         new Cluster(
-            scenario, options.withDefaultJavaOptions(Role.SOURCE, BROKER_OPTIONS), launcher);
+            scenario,
+            options
+                .withDefaultJavaOptions(Role.SOURCE, BROKER_OPTIONS)
+                .withLatencyStores(new LatencyStores(null)),
+            launcher);
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Parameters;
 public final class LatencyCommand implements Callable<Integer> {
   private enum SourceKind {
     KAFKA,
+    MYSQL,
     POSTGRESQL,
     POSTGRESQL_STANDBY
   }
@@ -47,10 +49,10 @@ public final class LatencyCommand implements Callable<Integer> {
 
   private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(40);
 
-  /** A broker gets this many CPUs, and so does PostgreSQL for each part of its write rate. */
+  /** A broker gets this many CPUs, and so does a database for each part of its write rate. */
   private static final int CPUS_PER_UNIT = 4;
 
-  private static final double POSTGRES_WRITES_PER_UNIT = 10_000;
+  private static final double DATABASE_WRITES_PER_UNIT = 10_000;
 
   /** The memory of the source's and the agents' processes. */
   private static final long PROCESS_BYTE_COUNT = 10L << 30;
@@ -65,7 +67,8 @@ public final class LatencyCommand implements Callable<Integer> {
   @Option(
       names = "--source",
       paramLabel = "STORE",
-      description = "kafka (the default), postgresql, or postgresql_standby to read a standby.")
+      description =
+          "kafka (the default), mysql, postgresql, or postgresql_standby to read a standby.")
   private SourceKind sourceKind = SourceKind.KAFKA;
 
   @Option(
@@ -87,8 +90,14 @@ public final class LatencyCommand implements Callable<Integer> {
       paramLabel = "N",
       defaultValue = "500",
       description =
-          "The longest wait of a PostgreSQL commit for its flush. Default: ${DEFAULT-VALUE}.")
+          "The longest wait of a database's commit for its flush. Default: ${DEFAULT-VALUE}.")
   private int commitMicros;
+
+  @Option(
+      names = "--first-cpu",
+      paramLabel = "N",
+      description = "Leaves the CPUs below this one to other programs. Default: 0.")
+  private int firstCpu;
 
   @Mixin private final TestbedOptions options = new TestbedOptions();
 
@@ -100,10 +109,10 @@ public final class LatencyCommand implements Callable<Integer> {
     double unitCount =
         isKafka
             ? scenario.topology().sourceNodeCount()
-            : Math.ceil(scenario.workload().getTotalWritesPerSecond() / POSTGRES_WRITES_PER_UNIT);
+            : Math.ceil(scenario.workload().getTotalWritesPerSecond() / DATABASE_WRITES_PER_UNIT);
     CpuPlan cpus =
         CpuPlan.divideCpus(
-            Runtime.getRuntime().availableProcessors(), CPUS_PER_UNIT * (int) unitCount);
+            firstCpu, Runtime.getRuntime().availableProcessors(), CPUS_PER_UNIT * (int) unitCount);
     try (WorkDirectory workDirectory = options.createWorkDirectory(false);
         PortAllocator ports = new PortAllocator();
         Interference interference =
@@ -114,23 +123,30 @@ public final class LatencyCommand implements Callable<Integer> {
       ReaderSwitch readers =
           new ReaderSwitch(
               new LocalLauncher(cpus::createCommandPrefix),
-              isKafka ? "kafka" : "postgresql",
+              sourceKind.name().split("_", 2)[0].toLowerCase(Locale.ROOT),
               scenario.topology().shardCount()
                   * Math.min(agentsPerShard, scenario.topology().sourceAgentCount()),
               clusterOptions.workDirectory());
       try (LatencyTarget target =
-          isKafka
-              ? new KafkaTarget(scenario, clusterOptions, readers)
-              : createPostgresTarget(scenario, clusterOptions, ports, cpus, readers)) {
+          switch (sourceKind) {
+            case KAFKA -> new KafkaTarget(scenario, clusterOptions, readers);
+            case MYSQL ->
+                new MysqlTarget(
+                    scenario,
+                    clusterOptions,
+                    ports.allocatePort(),
+                    cpus.createCommandPrefix(Role.SOURCE),
+                    commitMicros,
+                    readers);
+            case POSTGRESQL, POSTGRESQL_STANDBY ->
+                createPostgresTarget(scenario, clusterOptions, ports, cpus, readers);
+          }) {
         // The target has sized its nodes by all CPUs of the machine, which pinning would hide.
         cpus.pinRunner();
         interference.startThreads(cpus.sourceCpus());
         LatencyExperiment.Settings settings =
             new LatencyExperiment.Settings(
-                OptionalInt.of(CpuPlan.LOAD_CPU),
-                WARM_UP_PERIOD,
-                maxStealPercent,
-                Integer.MAX_VALUE);
+                OptionalInt.of(cpus.loadCpu()), WARM_UP_PERIOD, maxStealPercent, Integer.MAX_VALUE);
         LatencyReport report =
             new LatencyExperiment(target, readers, interference, settings).runExperiment();
         System.out.println(report.formatJson());
@@ -152,7 +168,7 @@ public final class LatencyCommand implements Callable<Integer> {
       throw new TestbedException("The scenario must have no faults, and at least 100 writes/s");
     }
     if (sourceKind != SourceKind.KAFKA && scenario.topology().shardCount() != 1) {
-      throw new TestbedException("--source postgresql needs a scenario with shards: 1");
+      throw new TestbedException("A database needs a scenario with shards: 1");
     }
   }
 
@@ -192,7 +208,7 @@ public final class LatencyCommand implements Callable<Integer> {
    */
   private static void touchMemory(Scenario scenario, Path directory)
       throws IOException, InterruptedException {
-    long byteCount = PROCESS_BYTE_COUNT + 3 * LoadSize.estimateByteCount(scenario, 100);
+    long byteCount = PROCESS_BYTE_COUNT + 5 * LoadSize.estimateByteCount(scenario, 100);
     List<Path> files =
         IntStream.range(0, TOUCH_THREAD_COUNT)
             .mapToObj(index -> directory.resolve("touch-" + index))

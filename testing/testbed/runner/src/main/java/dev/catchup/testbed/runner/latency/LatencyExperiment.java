@@ -40,7 +40,8 @@ final class LatencyExperiment {
   record Settings(
       OptionalInt loadCpu, Duration warmUpPeriod, double maxStealPercent, int maxBlockCount) {}
 
-  private record Counts(double entryCount, double headCount, double scannedRowCount) {}
+  private record Counts(
+      double entryCount, double headCount, double scannedRowCount, double lookupCount) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LatencyExperiment.class);
   private static final List<Arm> BLOCK_ARMS =
@@ -55,6 +56,7 @@ final class LatencyExperiment {
           Arm.START,
           Arm.START);
   private static final int POSITIVE_CONTROL_INTERVAL = 3;
+  private static final int MAX_CATCH_UP_WINDOW_COUNT = 2;
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final Duration SETTLING_PERIOD = Duration.ofMillis(150);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
@@ -74,7 +76,8 @@ final class LatencyExperiment {
   private final DoubleSummaryStatistics steadyHeadCounts = new DoubleSummaryStatistics();
   private final DoubleSummaryStatistics scrubbedRowCounts = new DoubleSummaryStatistics();
   private final DoubleSummaryStatistics startEntryCounts = new DoubleSummaryStatistics();
-  private final DoubleSummaryStatistics catchUpSeconds = new DoubleSummaryStatistics();
+  private final DoubleSummaryStatistics catchUpEntryRates = new DoubleSummaryStatistics();
+  private final DoubleSummaryStatistics steadyLookupCounts = new DoubleSummaryStatistics();
 
   LatencyExperiment(
       LatencyTarget target, ReaderSwitch readers, Interference interference, Settings settings) {
@@ -89,12 +92,13 @@ final class LatencyExperiment {
   LatencyReport runExperiment() throws IOException, InterruptedException {
     try (StoreWriter writer = target.startSource()) {
       RepeatedLoad load = new RepeatedLoad(cluster.getScenario(), writer);
-      for (Node agent : cluster.getLayout().listNodes(Role.SOURCE_AGENT)) {
-        cluster.getNode(agent).startNode();
-      }
+      startNodes(Role.SOURCE_AGENT);
       waitUntil("the agents have read the empty source", readers::isAtHead);
+      // A copy agent that started earlier might turn to a standby, which would then read too.
+      startNodes(Role.COPY_AGENT, Role.MONITOR);
       LOGGER.info("Writing the initial records");
       load.writeInitialRecords();
+      waitUntil("the copy's damage has a finding", () -> countFindings() > 0);
       FutureTask<LoadResult> task = new FutureTask<>(() -> runLoad(load));
       long endNanos = System.nanoTime() + cluster.getScenario().duration().toNanos();
       Thread thread = Thread.ofPlatform().name("load").daemon().start(task);
@@ -114,6 +118,12 @@ final class LatencyExperiment {
     }
   }
 
+  private void startNodes(Role... roles) throws IOException, InterruptedException {
+    for (Node node : cluster.getLayout().listNodes(roles)) {
+      cluster.getNode(node).startNode();
+    }
+  }
+
   private LoadResult runLoad(RepeatedLoad load) throws IOException, InterruptedException {
     if (settings.loadCpu().isPresent()) {
       CpuPlan.pinThread(settings.loadCpu().getAsInt());
@@ -127,10 +137,9 @@ final class LatencyExperiment {
     Thread.sleep(part.multipliedBy(3));
     switchReaders(Mode.START);
     Thread.sleep(part);
-    switchReaders(Mode.ON);
+    runCatchUp();
     CpuTimes startTimes = CpuTimes.readTimes();
     Thread.sleep(part.multipliedBy(4));
-    waitUntil("the agents have read their backlog", readers::isAtHead);
     double stealPercent = startTimes.measureStealPercent();
     if (stealPercent > settings.maxStealPercent()) {
       throw new TestbedException(
@@ -170,11 +179,10 @@ final class LatencyExperiment {
           case STEADY, CATCH_UP -> Mode.ON;
           case START -> Mode.START;
         };
-    if (mode != readers.getMode()) {
+    if (mode == Mode.ON && readers.getMode() != mode) {
+      windowNanos.computeIfAbsent(Arm.CATCH_UP, _ -> new ArrayList<>()).addAll(runCatchUp());
+    } else if (readers.getMode() != mode) {
       switchReaders(mode);
-      if (mode == Mode.ON) {
-        windowNanos.computeIfAbsent(Arm.CATCH_UP, _ -> new ArrayList<>()).addAll(waitForHeads());
-      }
     }
     interference.setActive(arm == Arm.POSITIVE_CONTROL);
     Thread.sleep(SETTLING_PERIOD);
@@ -186,6 +194,7 @@ final class LatencyExperiment {
     if (mode == Mode.ON) {
       steadyEntryCounts.accept(after.entryCount() - before.entryCount());
       steadyHeadCounts.accept(after.headCount() - before.headCount());
+      steadyLookupCounts.accept(after.lookupCount() - before.lookupCount());
       scrubbedRowCounts.accept(after.scannedRowCount() - before.scannedRowCount());
     } else if (mode == Mode.START) {
       startEntryCounts.accept(after.entryCount() - before.entryCount());
@@ -194,43 +203,62 @@ final class LatencyExperiment {
     return startNanos;
   }
 
-  private Counts readCounts() throws IOException {
+  private Counts readCounts() throws IOException, InterruptedException {
     return new Counts(
         (double) readers.countEntries(),
         (double) readers.countHeads(),
-        (double) target.countScannedRows());
+        (double) target.countScannedRows(),
+        (double) readers.countLookups());
   }
 
   private void switchReaders(Mode mode) throws IOException, InterruptedException {
     if (readers.getMode() == Mode.ON) {
       // The feeds of starting readers must not be stopped too.
-      readers.setMode(Mode.OFF);
-      waitUntil("the readers have stopped", readers::isSwitched);
+      setMode(Mode.OFF);
       target.stopFeeds();
     }
-    if (mode == Mode.ON) {
-      target.resumeFeeds();
-    }
     if (mode != readers.getMode()) {
-      readers.setMode(mode);
-      waitUntil("the readers have switched to " + mode, readers::isSwitched);
+      setMode(mode);
     }
     if (mode == Mode.START) {
       waitUntil("a bulk read has begun", () -> readers.countEntries() > 0);
     }
   }
 
-  /** Returns the starts of the windows that lie entirely within the catch-up. */
-  private List<Long> waitForHeads() throws IOException, InterruptedException {
-    long switchNanos = System.nanoTime();
-    waitUntil("the readers have read their backlog", readers::isAtHead);
-    long headNanos = System.nanoTime();
-    catchUpSeconds.accept((headNanos - switchNanos) / 1e9);
+  private void setMode(Mode mode) throws IOException, InterruptedException {
+    readers.setMode(mode);
+    waitUntil("the readers have switched to " + mode, readers::isSwitched);
+  }
+
+  /**
+   * Switches the readers on, and returns the starts of the catch-up's first windows. The first one
+   * begins before the switch, so it has every burst, however soon the catch-up ends.
+   */
+  private List<Long> runCatchUp() throws IOException, InterruptedException {
+    if (readers.getMode() == Mode.START) {
+      setMode(Mode.OFF);
+    }
     List<Long> windowNanos = new ArrayList<>();
-    for (long nanos = switchNanos; headNanos - nanos >= WINDOW_NANOS; nanos += WINDOW_NANOS) {
-      windowNanos.add(nanos);
+    long startNanos = System.nanoTime();
+    setMode(Mode.ON);
+    target.resumeFeeds();
+    do {
+      windowNanos.add(startNanos);
+      startNanos += WINDOW_NANOS;
+      TimeUnit.NANOSECONDS.sleep(startNanos - System.nanoTime());
+    } while (windowNanos.size() < MAX_CATCH_UP_WINDOW_COUNT && !readers.isAtHead());
+    catchUpEntryRates.accept(readers.measureEntriesPerSecond());
+    if (!readers.isAtHead()) {
+      for (Mode mode : List.of(Mode.UNPACED, Mode.ON)) {
+        readers.setMode(mode);
+        waitUntil("the readers have read their backlog", readers::isAtHead);
+      }
     }
     return windowNanos;
+  }
+
+  private int countFindings() throws InterruptedException {
+    return cluster.getMonitorClient().fetchJson(0, "/api/v1/findings").path("findings").size();
   }
 
   private void waitUntil(String description, Concurrency.Condition condition)
@@ -245,7 +273,8 @@ final class LatencyExperiment {
         });
   }
 
-  private LatencyReport createReport(RepeatedLoad load, LoadResult result, double stealPercent) {
+  private LatencyReport createReport(RepeatedLoad load, LoadResult result, double stealPercent)
+      throws InterruptedException {
     if (windowNanosByBlock.isEmpty()) {
       throw new TestbedException("No block has ended within the scenario's duration");
     }
@@ -263,7 +292,9 @@ final class LatencyExperiment {
             steadyHeadCounts.getAverage() / cluster.getScenario().topology().shardCount(),
             scrubbedRowCounts.getAverage(),
             startEntryCounts.getAverage(),
-            catchUpSeconds.getAverage(),
+            catchUpEntryRates.getAverage(),
+            steadyLookupCounts.getAverage(),
+            countFindings(),
             stealPercent,
             result));
   }

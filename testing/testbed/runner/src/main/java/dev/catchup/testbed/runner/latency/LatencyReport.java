@@ -4,7 +4,6 @@ import dev.catchup.testbed.runner.latency.P99Change.Estimate;
 import dev.catchup.testbed.runner.load.LoadResult;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -12,7 +11,6 @@ import tools.jackson.databind.json.JsonMapper;
  * The output of {@code catchup testbed latency}.
  *
  * @param blockP99Millis the p99 of each window, by block and arm
- * @param catchUp null if no backlog took a whole window to read; it does not affect the outcome
  */
 record LatencyReport(
     int formatVersion,
@@ -22,9 +20,9 @@ record LatencyReport(
     P99Change positiveControl,
     P99Change steady,
     P99Change start,
-    @Nullable P99Change catchUp,
+    P99Change catchUp,
     Outcome outcome) {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final double MAX_PERCENT = 5;
   private static final double MAX_CONTROL_PERCENT = 3;
   private static final double MIN_STEADY_ENTRY_FRACTION = 0.9;
@@ -50,7 +48,9 @@ record LatencyReport(
    * @param steadyHeadsPerSecond for each shard
    * @param steadyScrubbedRowsPerSecond by the count of the source, if that is a table
    * @param startEntriesPerSecond the entries in the start windows
-   * @param catchUpSeconds the mean time in which the readers read the backlog of a switch
+   * @param catchUpEntriesPerSecond the entries in the catch-up windows
+   * @param steadyLookupsPerSecond the reads of a database by key, which the copy's damage causes
+   * @param findingCount the open findings at the end
    * @param stealPercent the part of all CPUs' time that the hypervisor took during the blocks
    */
   record Activity(
@@ -58,14 +58,18 @@ record LatencyReport(
       double steadyHeadsPerSecond,
       double steadyScrubbedRowsPerSecond,
       double startEntriesPerSecond,
-      double catchUpSeconds,
+      double catchUpEntriesPerSecond,
+      double steadyLookupsPerSecond,
+      int findingCount,
       double stealPercent,
       LoadResult load) {
     private boolean hasReachedRates() {
       return load.hasReachedRate()
           && steadyEntriesPerSecond >= MIN_STEADY_ENTRY_FRACTION * load.requestedWritesPerSecond()
           && steadyHeadsPerSecond >= MIN_HEADS_PER_SECOND
-          && startEntriesPerSecond > 0;
+          && startEntriesPerSecond > 0
+          && catchUpEntriesPerSecond > steadyEntriesPerSecond
+          && findingCount > 0;
     }
   }
 
@@ -74,12 +78,13 @@ record LatencyReport(
     P99Change positiveControl = P99Change.compareArm(blocks, Arm.POSITIVE_CONTROL);
     P99Change steady = P99Change.compareArm(blocks, Arm.STEADY);
     P99Change start = P99Change.compareArm(blocks, Arm.START);
+    P99Change catchUp = P99Change.compareArm(blocks, Arm.CATCH_UP);
     boolean isSensitive =
         Math.max(-control.paired().lowerPercent(), control.paired().upperPercent())
                 <= MAX_CONTROL_PERCENT
             && positiveControl.paired().lowerPercent() > 0
             && activity.hasReachedRates();
-    List<Estimate> estimates = List.of(steady.paired(), start.paired());
+    List<Estimate> estimates = List.of(steady.paired(), start.paired(), catchUp.paired());
     Outcome outcome = Outcome.UNDECIDED;
     if (estimates.stream().anyMatch(estimate -> estimate.lowerPercent() >= MAX_PERCENT)) {
       outcome = Outcome.OVER_LIMIT;
@@ -95,9 +100,7 @@ record LatencyReport(
         positiveControl,
         steady,
         start,
-        blocks.stream().allMatch(block -> block.listWindows(Arm.CATCH_UP).isEmpty())
-            ? null
-            : P99Change.compareArm(blocks, Arm.CATCH_UP),
+        catchUp,
         outcome);
   }
 

@@ -5,7 +5,7 @@ import dev.catchup.testbed.runner.load.StoreWriter;
 import java.io.Closeable;
 import java.io.IOException;
 
-/** A source whose write latency is measured. Of its cluster, only the source agents run. */
+/** A source whose write latency is measured. No copy host of its cluster runs. */
 interface LatencyTarget extends Closeable {
   Cluster getCluster();
 
@@ -13,7 +13,7 @@ interface LatencyTarget extends Closeable {
   StoreWriter startSource() throws IOException, InterruptedException;
 
   /** Returns the rows that scans of the source have read; 0 if it is a log. */
-  long countScannedRows();
+  long countScannedRows() throws IOException, InterruptedException;
 
   /** Stops the work that the source does for readers which do not poll. */
   void stopFeeds() throws IOException, InterruptedException;

@@ -1,16 +1,19 @@
 package dev.catchup.testbed.runner.latency;
 
-import static dev.catchup.testbed.runner.cluster.PostgresServers.TABLE;
+import static dev.catchup.testbed.runner.cluster.LatencyStores.TABLE;
 
 import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.runner.cluster.Cluster;
 import dev.catchup.testbed.runner.cluster.ClusterOptions;
-import dev.catchup.testbed.runner.cluster.PostgresServers;
-import dev.catchup.testbed.runner.load.PostgresWriter;
+import dev.catchup.testbed.runner.cluster.LatencyStores;
+import dev.catchup.testbed.runner.load.PostgresProtocol;
+import dev.catchup.testbed.runner.load.SocketWriter;
 import dev.catchup.testbed.runner.load.StoreWriter;
 import dev.catchup.testbed.runner.process.NodeLauncher;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -41,9 +44,14 @@ final class PostgresTarget implements LatencyTarget {
       throws IOException, InterruptedException {
     this.primary = primary;
     this.standby = standby;
-    PostgresServers servers =
-        new PostgresServers(primary.getUrl(), standby == null ? null : standby.getUrl());
-    cluster = new Cluster(scenario, options.withPostgres(servers), launcher);
+    Map<String, String> sourceOptions =
+        new TreeMap<>(Map.of("url", primary.getUrl(), "table", TABLE));
+    if (standby != null) {
+      sourceOptions.put("standby_url", standby.getUrl());
+    }
+    LatencyStores stores =
+        new LatencyStores(Map.of("connector", "postgresql", "options", sourceOptions));
+    cluster = new Cluster(scenario, options.withLatencyStores(stores), launcher);
     walSenders = new WalSenders(standby == null ? primary : standby);
   }
 
@@ -69,7 +77,7 @@ final class PostgresTarget implements LatencyTarget {
               500,
               TimeUnit.MILLISECONDS);
     }
-    return new PostgresWriter(primary.getPort());
+    return new SocketWriter(primary.getPort(), new PostgresProtocol());
   }
 
   /** A server process publishes its count about once a second. */

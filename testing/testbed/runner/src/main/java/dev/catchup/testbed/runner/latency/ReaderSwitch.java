@@ -1,5 +1,6 @@
 package dev.catchup.testbed.runner.latency;
 
+import dev.catchup.testbed.common.document.KeyKind;
 import dev.catchup.testbed.common.events.Node.Role;
 import dev.catchup.testbed.runner.latency.plugin.SwitchDirectory;
 import dev.catchup.testbed.runner.latency.plugin.SwitchDirectory.Command;
@@ -14,13 +15,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
-/** Launches source agents with the {@link SwitchedConnector}, and switches their readers. */
+/** Launches the auditor's nodes with the testbed's plugins, and switches the sources' readers. */
 final class ReaderSwitch implements NodeLauncher {
-  /** Only an agent can load this class, since the runner lacks the SPI. */
-  private static final String PLUGIN_CLASS =
-      SwitchDirectory.class.getPackageName() + ".SwitchedConnector";
+  /** Only the auditor can load these classes, since the runner lacks the SPI. */
+  private static final Map<String, String> PLUGINS_BY_INTERFACE =
+      Map.of(
+          "dev.catchup.spi.source.SourceConnector", "SwitchedConnector",
+          "dev.catchup.spi.copy.CopyConnector", "MirrorConnector");
 
   private final NodeLauncher launcher;
   private final String connectorName;
@@ -35,21 +39,29 @@ final class ReaderSwitch implements NodeLauncher {
     this.launcher = launcher;
     this.connectorName = connectorName;
     directory = new SwitchDirectory(workDirectory.resolve("switch"));
-    Files.writeString(
-        Files.createDirectories(directory.path().resolve("META-INF/services"))
-            .resolve("dev.catchup.spi.source.SourceConnector"),
-        PLUGIN_CLASS);
+    Path services = Files.createDirectories(directory.path().resolve("META-INF/services"));
+    for (Map.Entry<String, String> plugin : PLUGINS_BY_INTERFACE.entrySet()) {
+      Files.writeString(
+          services.resolve(plugin.getKey()),
+          SwitchDirectory.class.getPackageName() + "." + plugin.getValue());
+    }
+    Files.createFile(directory.getMirrorFile());
     directory.writeCommand(command);
   }
 
   @Override
   public LocalProcess launchProcess(LaunchSpec spec) throws IOException, InterruptedException {
     List<String> arguments = new ArrayList<>(spec.javaArguments());
-    if (spec.node().role() == Role.SOURCE_AGENT) {
+    if (spec.node().role() != Role.SOURCE) {
       int index = arguments.indexOf("-cp") + 1;
-      String pluginPath =
-          SwitchDirectory.class.getProtectionDomain().getCodeSource().getLocation().getPath();
-      arguments.set(index, arguments.get(index) + ":" + pluginPath + ":" + directory.path());
+      arguments.set(
+          index,
+          String.join(
+              ":",
+              arguments.get(index),
+              locateClass(SwitchDirectory.class),
+              locateClass(KeyKind.class),
+              directory.path().toString()));
       arguments.addFirst("-D" + SwitchDirectory.PROPERTY + "=" + directory.path());
       arguments.addFirst("-D" + SwitchedConnector.PROPERTY + "=" + connectorName);
     }
@@ -82,6 +94,18 @@ final class ReaderSwitch implements NodeLauncher {
     return listCurrentStatuses().stream().mapToLong(Status::entryCount).sum();
   }
 
+  /** Returns the sum of the readers' rates of entries, from the switch to their last polls. */
+  double measureEntriesPerSecond() throws IOException {
+    return listCurrentStatuses().stream()
+        .mapToDouble(status -> 1e9 * status.entryCount() / (status.nanos() - command.nanos()))
+        .sum();
+  }
+
+  /** Returns the lookups of records in the source since the agents' start. */
+  long countLookups() {
+    return directory.countLookups();
+  }
+
   /** Returns the heads that all readers have stated since the switch. */
   long countHeads() throws IOException {
     return listCurrentStatuses().stream().mapToLong(Status::headCount).sum();
@@ -90,6 +114,10 @@ final class ReaderSwitch implements NodeLauncher {
   @Override
   public void close() {
     launcher.close();
+  }
+
+  private static String locateClass(Class<?> type) {
+    return type.getProtectionDomain().getCodeSource().getLocation().getPath();
   }
 
   private boolean hasAllShards(Stream<Status> statuses) {

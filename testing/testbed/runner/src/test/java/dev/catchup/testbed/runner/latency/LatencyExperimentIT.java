@@ -2,6 +2,7 @@ package dev.catchup.testbed.runner.latency;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.testbed.common.document.KeyKind;
 import dev.catchup.testbed.common.scenario.Scenario;
 import dev.catchup.testbed.common.scenario.ScenarioParser;
 import dev.catchup.testbed.runner.cluster.Cluster;
@@ -48,6 +49,7 @@ class LatencyExperimentIT {
               hasStandby ? standby : primary)) {
         runBlock(target, readers);
 
+        assertThat(readers.countLookups()).isPositive();
         assertThat(target.stoppedPositions).hasSizeGreaterThan(1).doesNotHaveDuplicates();
         assertThat(target.stoppedPositions)
             .startsWith(target.resumedPositions.toArray(String[]::new));
@@ -64,6 +66,22 @@ class LatencyExperimentIT {
     }
   }
 
+  @Test
+  void switchesMysqlReaders() throws Exception {
+    ReaderSwitch readers = new ReaderSwitch(new LocalLauncher(), "mysql", 2, directory);
+    // Large documents fill the socket of a dump thread in a few seconds.
+    Scenario scenario =
+        createScenario(1, 2, "initial_records: 500, value_bytes: {min: 8000, max: 8000}");
+    try (PortAllocator ports = new PortAllocator();
+        LatencyTarget target =
+            new MysqlTarget(
+                scenario, createOptions(), ports.allocatePort(), List.of(), 0, readers)) {
+      runBlock(target, readers);
+
+      assertThat(readers.countLookups()).isPositive();
+    }
+  }
+
   private static void runBlock(LatencyTarget target, ReaderSwitch readers) throws Exception {
     LatencyReport report =
         new LatencyExperiment(
@@ -77,7 +95,16 @@ class LatencyExperimentIT {
     assertThat(report.steady().windowCount()).isEqualTo(2);
     assertThat(report.start().windowCount()).isEqualTo(2);
     assertThat(report.positiveControl().windowCount()).isOne();
-    assertThat(report.activity().catchUpSeconds()).isPositive();
+    assertThat(report.catchUp().windowCount()).isPositive();
+    // The mirror differs from the source only by the records that it loses.
+    assertThat(
+            target
+                .getCluster()
+                .getMonitorClient()
+                .fetchJson(0, "/api/v1/findings")
+                .path("findings"))
+        .isNotEmpty()
+        .allMatch(finding -> KeyKind.COLD.matchesKey(finding.path("first_key").asString()));
   }
 
   private LocalPostgres createServer(String name, PortAllocator ports) throws IOException {
@@ -86,15 +113,20 @@ class LatencyExperimentIT {
   }
 
   private Scenario createScenario(int shardCount, int sourceNodeCount) throws IOException {
+    return createScenario(shardCount, sourceNodeCount, "initial_records: 5000");
+  }
+
+  private Scenario createScenario(int shardCount, int sourceNodeCount, String records)
+      throws IOException {
     return ScenarioParser.parseFile(
         Files.writeString(
             directory.resolve("scenario.yaml"),
             """
             duration: 5m
             topology: {shards: %d, source_nodes: %d, copy_hosts: 1, monitors: 1}
-            workload: {initial_records: 5000, writes_per_second: 200}
+            workload: {%s, writes_per_second: 200}
             """
-                .formatted(shardCount, sourceNodeCount)));
+                .formatted(shardCount, sourceNodeCount, records)));
   }
 
   private ClusterOptions createOptions() {
@@ -136,7 +168,7 @@ class LatencyExperimentIT {
     }
 
     @Override
-    public long countScannedRows() {
+    public long countScannedRows() throws IOException, InterruptedException {
       return target.countScannedRows();
     }
 

@@ -22,9 +22,14 @@ final class ObservedBatch implements SourceBatch.Consumer, SourceBatch.StateHold
   private record ReachedHead(Head head, long reachedNanos) {}
 
   private final Map<ShardId, ReachedHead> headsByShard = new HashMap<>();
+  private final @Nullable MirrorLog mirror;
   private @Nullable SourceBatch agentBatch;
   private long entryCount;
   private long headCount;
+
+  ObservedBatch(@Nullable MirrorLog mirror) {
+    this.mirror = mirror;
+  }
 
   /** Until this is called, all that the reader delivers is discarded. */
   void setAgentBatch(SourceBatch batch) {
@@ -69,6 +74,9 @@ final class ObservedBatch implements SourceBatch.Consumer, SourceBatch.StateHold
   @Override
   public void acceptEntries(ShardId shard, List<SourceEntry> entries, int byteCount) {
     entryCount += entries.size();
+    if (mirror != null) {
+      entries.forEach(entry -> mirror.addEntry(shard, entry));
+    }
     if (agentBatch != null) {
       SourceBatch.Shard target = agentBatch.getShard(shard);
       for (SourceEntry entry : entries) {
@@ -82,6 +90,9 @@ final class ObservedBatch implements SourceBatch.Consumer, SourceBatch.StateHold
   public void acceptEvent(ShardId shard, SourceEvent event) {
     if (event instanceof Head head) {
       headCount++;
+      if (mirror != null) {
+        mirror.addHead(shard, head.position());
+      }
       headsByShard.put(shard, new ReachedHead(head, System.nanoTime()));
     }
     if (agentBatch != null) {

@@ -1,5 +1,8 @@
 package dev.catchup.testbed.runner.latency.plugin;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
 import dev.catchup.testbed.runner.support.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -22,8 +25,15 @@ public record SwitchDirectory(Path path) {
     OFF,
     /** What its agent asks. */
     ON,
+    /** What its agent asks, without a pause, which shortens a catch-up that is not measured. */
+    UNPACED,
     /** What an agent without a checkpoint does. */
-    START
+    START;
+
+    /** Returns whether the agent's own reader is polled. */
+    public boolean isFollowing() {
+      return this == ON || this == UNPACED;
+    }
   }
 
   /** {@code nanos} is the {@link System#nanoTime} of the command, which all processes share. */
@@ -33,13 +43,31 @@ public record SwitchDirectory(Path path) {
    * The state of one reader after a poll.
    *
    * @param command the one that it follows
+   * @param nanos the end of the poll
    * @param shardCount includes the suspended shards
    * @param isAtHead whether it has read each shard's backlog since {@code command}
    * @param entryCount the entries that it has read since {@code command}
    * @param headCount the same for the heads of all its shards
    */
   public record Status(
-      Command command, int shardCount, boolean isAtHead, long entryCount, long headCount) {}
+      Command command,
+      long nanos,
+      int shardCount,
+      boolean isAtHead,
+      long entryCount,
+      long headCount) {}
+
+  static SwitchDirectory readProperty() {
+    return new SwitchDirectory(Path.of(System.getProperty(PROPERTY)));
+  }
+
+  public Path getMirrorFile() {
+    return path.resolve("mirror");
+  }
+
+  public long countLookups() {
+    return path.resolve("lookups").toFile().length();
+  }
 
   public void writeCommand(Command command) throws IOException {
     AtomicFiles.replaceFile(path.resolve("command"), JSON.writeValueAsString(command));
@@ -53,6 +81,10 @@ public record SwitchDirectory(Path path) {
       }
     }
     return statuses;
+  }
+
+  void recordLookup() throws IOException {
+    Files.write(path.resolve("lookups"), new byte[1], CREATE, APPEND);
   }
 
   Command readCommand() throws IOException {

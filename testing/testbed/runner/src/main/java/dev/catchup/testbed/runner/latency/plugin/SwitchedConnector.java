@@ -3,12 +3,13 @@ package dev.catchup.testbed.runner.latency.plugin;
 import static java.util.Objects.requireNonNull;
 
 import dev.catchup.spi.Options;
+import dev.catchup.spi.source.CurrentRecordLookup;
 import dev.catchup.spi.source.Source;
 import dev.catchup.spi.source.SourceConnector;
 import dev.catchup.spi.source.SourceReader;
 import dev.catchup.spi.source.SourceTraits;
 import java.lang.reflect.Method;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.ServiceLoader;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,7 @@ public final class SwitchedConnector implements SourceConnector {
   /** The system property that names the connector. */
   public static final String PROPERTY = "catchup.testbed.switched_connector";
 
-  private final SwitchDirectory directory =
-      new SwitchDirectory(Path.of(System.getProperty(SwitchDirectory.PROPERTY)));
+  private final SwitchDirectory directory = SwitchDirectory.readProperty();
   private final SourceConnector connector =
       ServiceLoader.load(SourceConnector.class).stream()
           .filter(provider -> provider.type() != SwitchedConnector.class)
@@ -70,8 +70,29 @@ public final class SwitchedConnector implements SourceConnector {
               SourceReader.class,
               reader,
               new SwitchedReader(source, (String) requireNonNull(arguments)[0], reader, directory));
+      case CurrentRecordLookup.Reader lookups ->
+          Proxies.createProxy(
+              CurrentRecordLookup.Reader.class,
+              lookups,
+              (_, lookupMethod, lookupArguments) ->
+                  callLookups(lookups, lookupMethod, lookupArguments));
       case null -> null;
       case Object result -> result;
     };
+  }
+
+  /**
+   * A lookup for the damage of one window must not reach the source in a window without readers.
+   */
+  private @Nullable Object callLookups(
+      CurrentRecordLookup.Reader lookups, Method method, Object @Nullable [] arguments)
+      throws Throwable {
+    if (method.getName().equals("readRecords")) {
+      if (!directory.readCommand().mode().isFollowing()) {
+        return List.of();
+      }
+      directory.recordLookup();
+    }
+    return Proxies.callMethod(lookups, method, arguments);
   }
 }

@@ -25,9 +25,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes an agent's calls to its reader only while the mode is {@link Mode#ON}. In {@link
- * Mode#START} it polls a new reader without resume points instead, and discards the entries. The
- * agent's JVM stays warm, and its state stays true. Confined to one thread.
+ * Passes an agent's calls to its reader only while {@link Mode#isFollowing}. In {@link Mode#START}
+ * it polls a new reader without resume points instead, and discards the entries. The agent's JVM
+ * stays warm, and its state stays true. Confined to one thread.
  */
 final class SwitchedReader implements InvocationHandler {
   static final Duration OFF_INTERVAL = Duration.ofMillis(20);
@@ -42,12 +42,13 @@ final class SwitchedReader implements InvocationHandler {
   private final String name;
   private final SourceReader reader;
   private final SwitchDirectory directory;
-  private final ObservedBatch observer = new ObservedBatch();
+  private final MirrorLog mirror;
+  private final ObservedBatch observer;
   private final Set<Object> suspendedShards = new HashSet<>();
   private final Map<ShardId, ResumePoint> deferredPoints = new HashMap<>();
   private Command command;
   private Set<ShardId> shards = Set.of();
-  private SourceBatch batch = new SourceBatch(shards, observer);
+  private SourceBatch batch;
   private @Nullable StartingReader starting;
 
   SwitchedReader(Source source, String name, SourceReader reader, SwitchDirectory directory)
@@ -57,6 +58,9 @@ final class SwitchedReader implements InvocationHandler {
     this.reader = reader;
     this.directory = directory;
     command = directory.readCommand();
+    mirror = new MirrorLog(directory.getMirrorFile());
+    observer = new ObservedBatch(mirror);
+    batch = new SourceBatch(shards, observer);
   }
 
   @Override
@@ -96,12 +100,18 @@ final class SwitchedReader implements InvocationHandler {
     readShards.removeAll(suspendedShards);
     adoptCommand(readShards);
     Duration wait = Collections.min(List.of(maxWait, MAX_WAIT));
-    if (command.mode() == Mode.ON) {
+    if (command.mode().isFollowing()) {
       acknowledgePoints();
-      batch.pollReader(
-          reader,
-          readShards.isEmpty() ? Collections.min(List.of(wait, OFF_INTERVAL)) : wait,
-          readTimeout);
+      if (readShards.isEmpty()) {
+        wait = Collections.min(List.of(wait, OFF_INTERVAL));
+      } else if (command.mode() == Mode.UNPACED) {
+        wait = Duration.ZERO;
+      }
+      try {
+        batch.pollReader(reader, wait, readTimeout);
+      } finally {
+        mirror.writeFrame();
+      }
     } else {
       observer.repeatHeads(readShards);
       if (starting == null) {
@@ -132,7 +142,7 @@ final class SwitchedReader implements InvocationHandler {
     observer.resetCounts();
     closeStartingReader();
     if (command.mode() == Mode.START) {
-      ObservedBatch discarding = new ObservedBatch();
+      ObservedBatch discarding = new ObservedBatch(null);
       starting =
           new StartingReader(
               source.openReader(name + "-start", shards, Map.of()),
@@ -143,7 +153,7 @@ final class SwitchedReader implements InvocationHandler {
   }
 
   private void acknowledgePoints() throws IOException {
-    if (command.mode() == Mode.ON && reader instanceof LogRetention.Reader retaining) {
+    if (command.mode().isFollowing() && reader instanceof LogRetention.Reader retaining) {
       for (Map.Entry<ShardId, ResumePoint> point : deferredPoints.entrySet()) {
         retaining.acknowledge(point.getKey(), point.getValue());
       }
@@ -156,6 +166,7 @@ final class SwitchedReader implements InvocationHandler {
         id,
         new SwitchDirectory.Status(
             command,
+            System.nanoTime(),
             shards.size(),
             readShards.stream().allMatch(shard -> observer.isAtHead(shard, command.nanos())),
             (starting == null ? observer : starting.observer()).getEntryCount(),
