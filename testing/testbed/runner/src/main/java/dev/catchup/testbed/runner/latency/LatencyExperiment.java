@@ -274,7 +274,7 @@ final class LatencyExperiment {
   }
 
   private LatencyReport createReport(RepeatedLoad load, LoadResult result, double stealPercent)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     if (windowNanosByBlock.isEmpty()) {
       throw new TestbedException("No block has ended within the scenario's duration");
     }
@@ -294,6 +294,7 @@ final class LatencyExperiment {
             startEntryCounts.getAverage(),
             catchUpEntryRates.getAverage(),
             steadyLookupCounts.getAverage(),
+            readers.countLookups() > 0,
             countFindings(),
             stealPercent,
             result));

@@ -50,6 +50,7 @@ record LatencyReport(
    * @param startEntriesPerSecond the entries in the start windows
    * @param catchUpEntriesPerSecond the entries in the catch-up windows
    * @param steadyLookupsPerSecond the reads of a database by key, which the copy's damage causes
+   * @param hasLookups whether the source is read by key at all, which a log is not
    * @param findingCount the open findings at the end
    * @param stealPercent the part of all CPUs' time that the hypervisor took during the blocks
    */
@@ -60,6 +61,7 @@ record LatencyReport(
       double startEntriesPerSecond,
       double catchUpEntriesPerSecond,
       double steadyLookupsPerSecond,
+      boolean hasLookups,
       int findingCount,
       double stealPercent,
       LoadResult load) {
@@ -69,6 +71,7 @@ record LatencyReport(
           && steadyHeadsPerSecond >= MIN_HEADS_PER_SECOND
           && startEntriesPerSecond > 0
           && catchUpEntriesPerSecond > steadyEntriesPerSecond
+          && (steadyLookupsPerSecond > 0 || !hasLookups)
           && findingCount > 0;
     }
   }

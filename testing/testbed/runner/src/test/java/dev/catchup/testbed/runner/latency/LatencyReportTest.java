@@ -77,6 +77,15 @@ class LatencyReportTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, UNDECIDED", "false, WITHIN_LIMIT"})
+  void requiresLookupsInTheSteadyWindowsOfADatabase(boolean hasLookups, Outcome expected) {
+    List<Block> blocks = Collections.nCopies(20, createBlock(1, 1, 1.1, 1, 1, 1));
+    var activity = new LatencyReport.Activity(1, 5, 0, 1, 2, 0, hasLookups, 1, 0, ACTIVITY.load());
+
+    assertThat(LatencyReport.createReport(blocks, activity).outcome()).isEqualTo(expected);
+  }
+
   @Test
   void showsRareBurstOnlyInThePooledFigure() {
     List<Block> blocks = new ArrayList<>(Collections.nCopies(19, createBlock(1, 1, 1.1, 1, 1, 1)));
@@ -109,6 +118,7 @@ class LatencyReportTest {
         startRate,
         catchUpRate,
         1,
+        true,
         findingCount,
         0,
         new LoadResult(1, 1, new LoadResult.Latency(1, 1, 1)));
