@@ -186,4 +186,4 @@ and the applier wrote the delete at 25.4 s. The connector's documentation calls 
 record, but ended a flipped bit only with a write. The earliest end is now that delete's commit; the latest is still the write, and Lucene's is unchanged. The same record then passes.
 
 **A model-run review rejected this as a correction:** until the applier writes the delete, a read of that key fails instead of finding nothing, and no finding names it.
-That is the open bug [unreadable-r9-1](bugs/unreadable-r9-1.md), whose fix must remove this allowance.
+That was the product's bug [unreadable-r9-1](bugs/unreadable-r9-1.md), whose fix removed this allowance.

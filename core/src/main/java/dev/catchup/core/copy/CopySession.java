@@ -432,12 +432,14 @@ public final class CopySession {
   private TableRequest createRequest(
       GapTable table, StoreRead read, long watermark, boolean isExact) {
     long claimedPosition = read.ambiguousPosition() == watermark ? watermark - 1 : watermark;
+    // An unreadable record looks like a delete that the copy has not applied.
+    long limit = hasUnreadableRows && read.hasStoredWatermark() ? watermark : Positions.MAX;
     return table
         .createRequest(
             keys ->
                 keys.isEmpty() ? List.of() : List.copyOf(index.findSnapshotRecords(keys).values()))
         .withSessionPositions(
-            maxVerifiedPosition,
+            Math.min(maxVerifiedPosition, limit),
             listedPosition,
             read.hasStoredWatermark() ? claimedPosition : heads.findHeadAt(read.startNanos()),
             isExact);

@@ -247,6 +247,7 @@ public final class GapTable {
             new RepairRule(
                 policy,
                 progress.firstPosition(),
+                watermark,
                 elapsedNanos,
                 mayHaveMoved,
                 groupKeeper::isReconfigured,

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
  * Decides, for one round, what a key of a finding must reach and whether it has. Pure.
  *
  * @param firstPosition the position below which the source's log was trimmed before it was read
+ * @param watermark of this round; at most the head
  * @param elapsedNanos since the previous round
  * @param mayHaveMoved whether another shard of the same store may now lack the record of a key
  * @param isReconfigured whether the finding of a group ID opened under another configuration
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
 record RepairRule(
     GapPolicy policy,
     long firstPosition,
+    long watermark,
     long elapsedNanos,
     Predicate<KeyId> mayHaveMoved,
     LongPredicate isReconfigured,
@@ -43,7 +45,16 @@ record RepairRule(
         && read.canShowRepair(state.getKey())
         && state.validUntil() >= gap.position()
         && (!gap.hasRecordOf(state) || state.validUntil() == Positions.MAX)
+        && !mayBeUnreadable(gap, state)
         && !mayHaveMoved.test(state.getKey());
+  }
+
+  /** An unreadable record equals the delete of its key, but reads fail until that is applied. */
+  private boolean mayBeUnreadable(Gap gap, KeyState state) {
+    return read.hasUnreadableRows()
+        && state.isAbsent()
+        && gap.hasRecordOf(state)
+        && !(read.hasStoredWatermark() && state.position() <= watermark);
   }
 
   /** Returns whether a record only reads as correct because the log has lost the gap's entry. */

@@ -236,6 +236,13 @@ final class TableScan {
           "the copy lacks the entry at position %d, and the log no longer shows whether it is late or lost"
               .formatted(removedEntryPosition));
     }
+    if (read.hasUnreadableRows()
+        && !hasDamage
+        && progress.lag().millis() > GapSummary.GRACE_MILLIS) {
+      return new Problem(
+          Reason.UNDECODABLE_RECORD,
+          "some of the copy's storage is damaged, and may hold records whose deletes are pending");
+    }
     // The key is not listed if its gap is young, or the source agent is of an older release.
     return rule.stalledPosition() != Positions.NONE && !hasDamage
         ? new Problem(

@@ -2,7 +2,6 @@ package dev.catchup.core.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.report.AuditResult;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GapConfirmationTest {
   private static final int RECORD_COUNT = 100;
@@ -190,17 +188,40 @@ class GapConfirmationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "unreadable-r9-1", withExceptions = AssertionError.class)
   void keepsTheFindingOfAnUnreadableRecordUntilItsDeleteIsApplied() {
     AuditFixture fixture = createVerifiedCopy(true);
     fixture.deleteRecord(5);
     fixture.copy.endSession();
     fixture.copy.markRowsUnreadable();
-    assumeTrue(listConfirmed(fixture.runRounds(2)).size() == 1);
+    assertThat(listConfirmed(fixture.runRounds(2))).hasSize(1);
 
     fixture.commitEntry(fixture.head + 1, 5, null);
+    assertThat(listConfirmed(fixture.runRounds(60))).hasSize(1);
 
-    assertThat(listConfirmed(fixture.runRounds(2))).hasSize(1);
+    fixture.copy.setWatermark(fixture.head);
+    AuditResult result = fixture.runRounds(2);
+    assertThat(result.gaps().groups()).isEmpty();
+    assertThat(result.progress().verifiedPosition()).isEqualTo(fixture.head);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callsNoCopyLateWhosePendingDeleteMayHideAnUnreadableRecord(boolean isUnreadable) {
+    AuditFixture fixture = createVerifiedCopy(true);
+    fixture.commitEntry(fixture.head + 1, 5, null);
+    fixture.deleteRecord(5);
+    fixture.copy.endSession();
+    if (isUnreadable) {
+      fixture.copy.markRowsUnreadable();
+    }
+
+    AuditResult result = fixture.runRounds(5);
+    assertThat(result.gaps().groups()).isEmpty();
+    assertThat(result.problem() == null ? null : result.problem().reason())
+        .isEqualTo(isUnreadable ? Reason.UNDECODABLE_RECORD : null);
+
+    fixture.copy.setWatermark(fixture.head);
+    assertThat(fixture.runRounds(2).problem()).isNull();
   }
 
   @Test

@@ -16,7 +16,6 @@ import dev.catchup.testbed.checker.truth.Projection;
 import dev.catchup.testbed.checker.truth.RemovalTimes;
 import dev.catchup.testbed.checker.truth.ShardLogBuilder;
 import dev.catchup.testbed.checker.truth.ViewShardTruth;
-import dev.catchup.testbed.common.events.Damage;
 import dev.catchup.testbed.common.events.Node;
 import dev.catchup.testbed.common.events.RunEvent;
 import dev.catchup.testbed.common.events.StoreJournal;
@@ -116,28 +115,6 @@ final class GroundTruthTest {
       assertThat(gap.findConfirmationTime(true)).isEqualTo(5 * SECOND);
       assertThat(gap.repair()).isEqualTo(new Moment(5 * SECOND, 6 * SECOND));
     }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, 4", "false, 6"})
-  void endsFlippedBitAtTheCommitOfADeleteButAtTheApplyOfAnUpdate(
-      boolean isDelete, int earliestRepairSecond) throws IOException {
-    byte[] json = isDelete ? null : createEntry(40, "b", WRITER).json();
-    entries.add(new ShardLogBuilder.Entry(40, 4 * SECOND, "b", json));
-    try (StoreJournal journal = openJournal(0, 0)) {
-      writeEntries(journal, 1, 30, 10, 20, 30);
-      time = 2 * SECOND;
-      StoreWrite write = new StoreWrite();
-      write.addDamage(0, new Damage(Damage.Kind.BIT_FLIPPED, "b", 20, 7));
-      journal.endWrite(journal.beginWrite(write));
-      writeEntries(journal, 6, 40, 40);
-    }
-    Map<String, List<String>> rows =
-        Map.of("a", List.of(WRITER), "b", isDelete ? List.of() : List.of(WRITER));
-
-    assertThat(deriveTruth(null, rows).gaps())
-        .extracting(Gap::repair)
-        .containsExactly(new Moment(earliestRepairSecond * SECOND, 6 * SECOND));
   }
 
   @Test

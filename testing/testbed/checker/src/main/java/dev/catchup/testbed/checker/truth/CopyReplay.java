@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Derives the truth about one view-shard on one host by replaying its writes against the log. */
 final class CopyReplay implements StoreHistory.Listener {
   private final ShardLog log;
-  private final Projection projection;
   private final KeyChains chains;
   private final CopyState state;
   private final CompactionRule compaction;
@@ -47,7 +46,6 @@ final class CopyReplay implements StoreHistory.Listener {
   CopyReplay(
       ShardLog log, Settings settings, StoreHistory history, int shard, BitSet omittedWrites) {
     this.log = log;
-    projection = settings.projection();
     chains = new KeyChains(log);
     state = new CopyState(log, chains, settings.projection());
     compaction = new CompactionRule(log, chains, settings.logRetention());
@@ -170,26 +168,10 @@ final class CopyReplay implements StoreHistory.Listener {
                   Set.of(GapKind.CORRUPT, GapKind.ABSENT),
                   writeMoment.earliest(),
                   writeMoment,
-                  findFlippedRecordEnd(keyId),
-                  findFlippedRecordEnd(keyId),
+                  Moment.NEVER,
+                  Moment.NEVER,
                   Set.of(damage.faultId())));
     }
-  }
-
-  /**
-   * An unreadable RocksDB record counts as absent, so it may be correct from the commit of its next
-   * delete on, like a removed one. Lucene still serves a flipped record.
-   */
-  private Moment findFlippedRecordEnd(int keyId) {
-    int entry = state.getUnreflectedEntry(keyId);
-    while (entry >= 0 && entry != KeyChains.END && state.getVersion(entry) != ShardLog.ABSENT) {
-      entry = chains.getNextEntry(entry);
-    }
-    if (projection == Projection.SEARCH || entry < 0 || entry == KeyChains.END) {
-      return Moment.NEVER;
-    }
-    long commitTime = log.earliestCommitTimes().getLong(entry);
-    return new Moment(Math.max(writeMoment.earliest(), commitTime), Limits.NEVER);
   }
 
   /** The block may hold an obsolete row, so this gap permits a finding and obliges none. */
@@ -251,10 +233,7 @@ final class CopyReplay implements StoreHistory.Listener {
   private void endBitFlip(int keyId) {
     Gap bitFlip = openBitFlips.isEmpty() ? null : openBitFlips.remove(keyId);
     if (bitFlip != null) {
-      Moment end =
-          new Moment(
-              Math.min(bitFlip.end().earliest(), writeMoment.earliest()), writeMoment.latest());
-      gaps.add(bitFlip.withTimes(bitFlip.start(), end, end));
+      gaps.add(bitFlip.withTimes(bitFlip.start(), writeMoment, writeMoment));
     }
   }
 
