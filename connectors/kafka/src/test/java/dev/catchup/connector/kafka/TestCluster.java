@@ -33,8 +33,7 @@ import org.apache.kafka.common.utils.Utils;
 /**
  * Kafka brokers in child processes on loopback. Broker 0 is also the only controller. Each has a
  * second listener for SASL over TLS. The log cleaner of broker 2 runs only at its start. The
- * controller fences a broker after 6 s, but the settings of broker 1 state 2 s, from which a reader
- * derives its lease.
+ * controller fences a broker after 6 s.
  */
 public final class TestCluster implements AutoCloseable {
   private static final String PASSWORD = "test-password";
@@ -145,14 +144,15 @@ public final class TestCluster implements AutoCloseable {
 
   /** Stalls only the metadata fetches of broker 1 or 2, which use either controller address. */
   public Closeable stallMetadata(int brokerId) {
-    Predicate<ByteBuffer> isFetch =
-        request ->
-            StandardCharsets.ISO_8859_1
-                .decode(request)
-                .toString()
-                .contains("raft-client-" + brokerId);
-    var voterFault = controllerProxy.stallRequests(isFetch);
-    var advertisedFault = advertisedControllerProxy.stallRequests(isFetch);
+    return stallControllerRequests(request -> request.contains("raft-client-" + brokerId));
+  }
+
+  /** {@code condition} gets the bytes that broker 1 or 2 sends to the controller, as text. */
+  public Closeable stallControllerRequests(Predicate<String> condition) {
+    Predicate<ByteBuffer> isStalled =
+        request -> condition.test(StandardCharsets.ISO_8859_1.decode(request).toString());
+    var voterFault = controllerProxy.stallRequests(isStalled);
+    var advertisedFault = advertisedControllerProxy.stallRequests(isStalled);
     return () -> {
       voterFault.close();
       advertisedFault.close();
@@ -256,7 +256,7 @@ public final class TestCluster implements AutoCloseable {
         ssl.keystore.password=%s
         offsets.topic.num.partitions=1
         offsets.topic.replication.factor=1
-        broker.session.timeout.ms=%d
+        broker.session.timeout.ms=6000
         broker.heartbeat.interval.ms=500
         log.cleaner.backoff.ms=%d
         log.initial.task.delay.ms=500
@@ -290,7 +290,6 @@ public final class TestCluster implements AutoCloseable {
                 formatLogin("user_auditor"),
                 getKeyStore(),
                 PASSWORD,
-                id == 1 ? 2000 : 6000,
                 id == 2 ? Integer.MAX_VALUE : 100);
     return Files.writeString(getConfigFile(id), config + otherSettings).toString();
   }

@@ -2,10 +2,8 @@ package dev.catchup.connector.kafka.client;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,8 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientRequest;
 import org.apache.kafka.clients.ClientUtils;
@@ -35,7 +31,6 @@ import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
-import org.apache.kafka.common.message.DescribeQuorumResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -45,6 +40,8 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.DescribeLogDirsRequest;
@@ -67,9 +64,6 @@ public final class BatchClient implements AutoCloseable {
 
   /** The last version that names topics. */
   private static final short MAX_FETCH_VERSION = 12;
-
-  private static final String SESSION_TIMEOUT_NAME = "broker.session.timeout.ms";
-  private static final String HEARTBEAT_INTERVAL_NAME = "broker.heartbeat.interval.ms";
 
   private final ConsumerConfig config;
   private final int timeoutMillis;
@@ -254,78 +248,44 @@ public final class BatchClient implements AutoCloseable {
         .findFirst();
   }
 
-  /**
-   * Returns empty unless {@code broker} reaches the active controller, to which it must forward the
-   * request. A cluster without KRaft has no such request, and is trusted.
-   *
-   * @return how long ago each node last had all of the controller's metadata, if the principal may
-   *     ask
-   */
-  public Optional<Map<Integer, Duration>> queryController(Node broker) throws IOException {
+  /** Throws unless {@code broker} reaches the active controller, to which it forwards this. */
+  public ControllerAnswer queryController(Node broker) throws IOException {
+    DescribeQuorumResponse response;
     try {
-      AbstractResponse response =
-          sendRequest(
-              broker,
-              new DescribeQuorumRequest.Builder(
-                  DescribeQuorumRequest.singletonRequest(Topic.CLUSTER_METADATA_TOPIC_PARTITION)));
-      return isAnswerOfController(response)
-          ? Optional.of(listFetchAges(((DescribeQuorumResponse) response).data()))
-          : Optional.empty();
+      response =
+          (DescribeQuorumResponse)
+              sendRequest(
+                  broker,
+                  new DescribeQuorumRequest.Builder(
+                      DescribeQuorumRequest.singletonRequest(
+                          Topic.CLUSTER_METADATA_TOPIC_PARTITION)));
     } catch (UnsupportedVersionException _) {
-      return Optional.of(Map.of());
+      return new ControllerAnswer.Unsupported();
     }
-  }
-
-  /** All times are of the active controller's clock, which states the present for itself. */
-  static Map<Integer, Duration> listFetchAges(DescribeQuorumResponseData response) {
-    Map<Integer, Duration> ages = new HashMap<>();
-    for (var topic : response.topics()) {
-      for (var quorum : topic.partitions()) {
-        for (var leader : quorum.currentVoters()) {
-          if (leader.replicaId() == quorum.leaderId() && leader.lastFetchTimestamp() > 0) {
-            Stream.concat(quorum.currentVoters().stream(), quorum.observers().stream())
-                .forEach(
-                    node ->
-                        ages.merge(
-                            node.replicaId(),
-                            Duration.ofMillis(
-                                    leader.lastFetchTimestamp() - node.lastCaughtUpTimestamp())
-                                .abs(),
-                            Comparators::min));
-          }
-        }
-      }
+    if (response.errorCounts().containsKey(Errors.CLUSTER_AUTHORIZATION_FAILED)) {
+      return new ControllerAnswer.Denied();
     }
-    return ages;
+    // A new controller knows no high watermark until it has committed a record of its own.
+    long highWatermark =
+        isAnswerOfController(response)
+            ? response.data().topics().getFirst().partitions().getFirst().highWatermark()
+            : -1;
+    if (highWatermark < 0) {
+      throw new IOException(
+          "broker %s:%d does not reach the controller quorum"
+              .formatted(broker.host(), broker.port()));
+    }
+    return new ControllerAnswer.Committed(highWatermark - 1);
   }
 
   /**
-   * Returns how long the session of {@code broker} lasts at least after it has lost the controller,
-   * by its own settings. Returns empty if the principal may not read those.
+   * Returns the offset in the cluster's metadata log as of which {@code broker} describes topics.
+   * Under KRaft, that is the epoch of its finalized features.
    */
-  public Optional<Duration> findMinSessionDuration(Node broker) throws IOException {
-    DescribeConfigsRequestData request = new DescribeConfigsRequestData();
-    request
-        .resources()
-        .add(
-            new DescribeConfigsRequestData.DescribeConfigsResource()
-                .setResourceType(ConfigResource.Type.BROKER.id())
-                .setResourceName(broker.idString())
-                .setConfigurationKeys(List.of(SESSION_TIMEOUT_NAME, HEARTBEAT_INTERVAL_NAME)));
-    DescribeConfigsResponse response =
-        (DescribeConfigsResponse) sendRequest(broker, new DescribeConfigsRequest.Builder(request));
-    Map<String, Duration> durations =
-        response.data().results().stream()
-            .flatMap(result -> result.configs().stream())
-            .filter(entry -> entry.value() != null)
-            .collect(
-                Collectors.toMap(
-                    entry -> entry.name(),
-                    entry -> Duration.ofMillis(Long.parseLong(entry.value()))));
-    return Optional.ofNullable(durations.get(SESSION_TIMEOUT_NAME))
-        .map(
-            timeout ->
-                timeout.minus(durations.getOrDefault(HEARTBEAT_INTERVAL_NAME, Duration.ZERO)));
+  public long findMetadataOffset(Node broker) throws IOException {
+    return ((ApiVersionsResponse) sendRequest(broker, new ApiVersionsRequest.Builder()))
+        .data()
+        .finalizedFeaturesEpoch();
   }
 
   /**

@@ -42,6 +42,10 @@ public final class BrokerBudgets {
     this.agentCount = agentCount;
   }
 
+  int getAgentCount() {
+    return agentCount;
+  }
+
   BrokerBudgets divideAmong(int newAgentCount) {
     return new BrokerBudgets(mibPerSecond, newAgentCount);
   }

@@ -1,96 +1,77 @@
 package dev.catchup.connector.kafka.source;
 
 import dev.catchup.connector.kafka.client.BatchClient;
+import dev.catchup.connector.kafka.client.ControllerAnswer;
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that one broker reaches the controller. A broker that has lost it keeps answering as a
- * leader, long after another was elected.
- *
- * <p>The controller's answer also tells when it last heard from each other broker. That renews
- * their leases, so a reader sends one check per interval, however many brokers it reads.
+ * Proves that leaders have applied the controller's elections, for the partitions that have a
+ * silent replica. One query serves all brokers. Confined to one thread.
  */
 final class ControllerProbe implements AutoCloseable {
-  /** An idle broker fetches from the controller twice per second. */
-  private static final Duration MAX_FETCH_AGE = Duration.ofSeconds(1);
+  /** {@code answer} is null if the broker has not reached the controller. */
+  private record Reply(@Nullable ControllerAnswer answer, long nanos) {}
 
-  private final Node broker;
-  private final Map<Node, ControllerProbe> probesByBroker;
+  private record Query(Node broker, long sentNanos, long highestOffset, Future<Reply> reply) {}
+
+  /** Each broker forwards one request at a time, so all agents together keep to this rate. */
+  private static final int MAX_QUERIES_PER_SECOND = 50;
+
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(300);
+
+  /** A head is older by up to this interval, and must stay well below {@code max_verdict_age}. */
+  private static final Duration MAX_INTERVAL = Duration.ofSeconds(2);
+
   private final BatchClient client;
   private final Worker worker;
-  private final ControllerLease lease = new ControllerLease(System.nanoTime());
-  private final CheckBackoff backoff = new CheckBackoff(System.nanoTime());
-  private volatile Future<?> lastCheck = CompletableFuture.completedFuture(null);
-  private volatile long lastCheckNanos = System.nanoTime() - lease.getCheckIntervalNanos();
+  private final long intervalNanos;
+  private final MetadataProgress progress = new MetadataProgress();
+  private final Map<Node, CheckBackoff> backoffsByBroker = new HashMap<>();
+  private @Nullable Query query;
+  private long nextQueryNanos = System.nanoTime();
+  private boolean hasMetadataLog = true;
 
-  /** False after each failed check, because the broker may have restarted with other settings. */
-  private volatile boolean hasSessionDuration;
-
-  /** {@code probesByBroker} is read on other threads. */
-  ControllerProbe(
-      KafkaSettings settings,
-      String clientId,
-      Node broker,
-      Map<Node, ControllerProbe> probesByBroker) {
-    this.broker = broker;
-    this.probesByBroker = probesByBroker;
-    String name = clientId + "-probe-" + broker.id();
-    client = settings.createBatchClient(name);
-    worker = new Worker(name);
-  }
-
-  /** Returns whether the broker is known to have had no contact for long enough to be deposed. */
-  boolean isIsolated() {
-    return lease.isIsolated(System.nanoTime());
+  ControllerProbe(KafkaSettings settings, String clientId, int agentCount) {
+    client = settings.createBatchClient(clientId + "-controller");
+    worker = new Worker(clientId + "-controller");
+    intervalNanos =
+        Math.clamp(
+            Duration.ofSeconds(agentCount).toNanos() / MAX_QUERIES_PER_SECOND,
+            MIN_INTERVAL.toNanos(),
+            MAX_INTERVAL.toNanos());
   }
 
   /**
-   * Starts a check, if one is due. It waits while the controller fails over, so no head awaits it.
-   */
-  void requestCheck() {
-    long nowNanos = System.nanoTime();
-    if (lastCheck.isDone()
-        && nowNanos - lastCheckNanos >= lease.getCheckIntervalNanos()
-        && !canAwaitOtherCheck(nowNanos)) {
-      lastCheckNanos = nowNanos;
-      lastCheck = worker.submitTask(this::checkContact, () -> {});
-    }
-  }
-
-  /**
-   * Returns whether no other broker can have been elected. If that is not known, it waits for a
-   * check during the first check interval.
+   * Takes the metadata offset that {@code broker} has stated before a read.
    *
-   * @param awaitsStart whether to wait until a new lease is valid, too
+   * @return a time of which it had applied all elections by then, or null
    */
-  boolean awaitLease(boolean awaitsStart) throws InterruptedException, ExecutionException {
-    if (!hasLease() && !isIsolated()) {
-      try {
-        long elapsedNanos = System.nanoTime() - lastCheckNanos;
-        lastCheck.get(lease.getCheckIntervalNanos() - elapsedNanos, TimeUnit.NANOSECONDS);
-      } catch (TimeoutException _) {
-        // Another probe may have renewed the lease.
-      }
-      if (awaitsStart && !isIsolated()) {
-        TimeUnit.NANOSECONDS.sleep(lease.getStartDelayNanos(System.nanoTime()));
-      }
+  @Nullable Long acceptOffset(Node broker, long offset) {
+    long nowNanos = System.nanoTime();
+    takeReply();
+    // A broker whose offset does not rise may not forward the query, which would delay the others.
+    boolean isProgressing = progress.recordOffset(broker.id(), offset, nowNanos) || !hasMetadataLog;
+    if (isProgressing
+        && query == null
+        && nowNanos - nextQueryNanos >= 0
+        && !getBackoff(broker).isDelaying(nowNanos)) {
+      nextQueryNanos = nowNanos + intervalNanos;
+      query =
+          new Query(
+              broker,
+              nowNanos,
+              progress.findHighestOffset(),
+              worker.submitTask(() -> sendQuery(broker), () -> {}));
     }
-    return hasLease();
-  }
-
-  boolean hasLease() {
-    return lease.isValid(System.nanoTime());
+    return progress.findAppliedNanos(broker.id(), offset);
   }
 
   @Override
@@ -99,56 +80,37 @@ final class ControllerProbe implements AutoCloseable {
     worker.shutDown(client::close);
   }
 
-  /** Otherwise a slow controller would receive one request for each broker in place of one. */
-  private boolean canAwaitOtherCheck(long nowNanos) {
-    return lease.hasHalfRemaining(nowNanos)
-        && probesByBroker.values().stream()
-            .anyMatch(probe -> probe.hasSessionDuration && !probe.lastCheck.isDone());
+  private CheckBackoff getBackoff(Node broker) {
+    return backoffsByBroker.computeIfAbsent(broker, _ -> new CheckBackoff(nextQueryNanos));
   }
 
-  private boolean checkContact() {
-    long requestNanos = System.nanoTime();
-    Optional<Map<Integer, Duration>> fetchAges;
+  private Reply sendQuery(Node broker) {
     try {
-      if (!hasSessionDuration) {
-        client.findMinSessionDuration(broker).ifPresent(lease::setMinSessionDuration);
-        hasSessionDuration = true;
-      }
-      if (backoff.isDelaying(requestNanos)) {
-        // The broker may be isolated meanwhile, and then needs its recovery period.
-        lease.recordCheck(requestNanos, requestNanos, false);
-        return false;
-      }
-      fetchAges = client.queryController(broker);
+      return new Reply(client.queryController(broker), System.nanoTime());
     } catch (IOException | KafkaException _) {
-      fetchAges = Optional.empty();
+      return new Reply(null, System.nanoTime());
     }
-    hasSessionDuration = fetchAges.isPresent();
-    boolean isCurrent = fetchAges.filter(ages -> hasCurrentMetadata(broker, ages)).isPresent();
-    lease.recordCheck(requestNanos, System.nanoTime(), isCurrent);
-    backoff.recordCheck(requestNanos, System.nanoTime(), fetchAges.isPresent());
-    fetchAges.ifPresent(
-        ages ->
-            probesByBroker.values().forEach(probe -> probe.acceptFetchAges(ages, requestNanos)));
-    return isCurrent;
   }
 
-  /**
-   * A broker forwards requests and fetches metadata on separate connections, so the controller's
-   * answer alone proves nothing. {@code agesByBroker} is empty if the controller does not tell.
-   */
-  static boolean hasCurrentMetadata(Node broker, Map<Integer, Duration> agesByBroker) {
-    return agesByBroker.isEmpty()
-        || agesByBroker.getOrDefault(broker.id(), MAX_FETCH_AGE).compareTo(MAX_FETCH_AGE) < 0;
-  }
-
-  private void acceptFetchAges(Map<Integer, Duration> agesByBroker, long requestNanos) {
-    Duration age = agesByBroker.get(broker.id());
-    if (hasSessionDuration
-        && age != null
-        && hasCurrentMetadata(broker, agesByBroker)
-        && lease.extendLease(requestNanos - age.toNanos(), System.nanoTime())) {
-      lastCheckNanos = requestNanos;
+  private void takeReply() {
+    Query ended = query;
+    if (ended == null || !ended.reply().isDone()) {
+      return;
+    }
+    query = null;
+    Reply reply = ended.reply().resultNow();
+    ControllerAnswer answer = reply.answer();
+    getBackoff(ended.broker()).recordCheck(ended.sentNanos(), reply.nanos(), answer != null);
+    if (answer != null) {
+      hasMetadataLog = !(answer instanceof ControllerAnswer.Unsupported);
+      progress.recordCommit(
+          ended.sentNanos(),
+          switch (answer) {
+            // A controller that is being replaced may be behind the brokers.
+            case ControllerAnswer.Committed(long offset) -> Math.max(offset, ended.highestOffset());
+            case ControllerAnswer.Denied _ -> ended.highestOffset() + 1;
+            case ControllerAnswer.Unsupported _ -> MetadataProgress.NO_OFFSET;
+          });
     }
   }
 }

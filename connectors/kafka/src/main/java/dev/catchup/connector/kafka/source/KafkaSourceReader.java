@@ -163,7 +163,10 @@ final class KafkaSourceReader
     long startNanos = System.nanoTime();
     if (readsAll) {
       applyResponses(output);
-      listPartitions().forEach(PartitionReader::requestRead);
+      for (PartitionReader partition : listPartitions()) {
+        partition.requestRead();
+        partition.getProof().requestConfirmations();
+      }
     }
     boolean hasWaited = false;
     while (true) {
@@ -222,14 +225,23 @@ final class KafkaSourceReader
     List<Read> reads = scheduler.takeReads(isAligned());
     List<Runnable> deliveries = new ArrayList<>();
     Set<TopicReader> topics = new LinkedHashSet<>();
+    List<PartitionReader> confirmedPartitions = new ArrayList<>();
     boolean hasRead = false;
     for (Read read : reads) {
+      Long appliedNanos = scheduler.findAppliedNanos(read);
       for (Item item : read.items()) {
         PartitionReader partition = item.partition();
-        ReadResult result = read.getResult(item);
+        if (item.request() instanceof ReadRequest.CheckEpoch check) {
+          if (partition.acceptEpochCheck(check, read.getResult(item))) {
+            confirmedPartitions.add(partition);
+          }
+          continue;
+        }
         if (!partition.endRequest(item.request())) {
           continue;
         }
+        ReadResult result =
+            partition.checkLeader(read.getResult(item), read.startNanos(), appliedNanos);
         TopicReader topic = getTopic(partition.getShard());
         if (result instanceof ReadResult.Fetched fetched) {
           topic.announcePage(partition, fetched.page());
@@ -245,8 +257,13 @@ final class KafkaSourceReader
       }
     }
     deliveries.forEach(Runnable::run);
+    for (PartitionReader partition : confirmedPartitions) {
+      TopicReader topic = getTopic(partition.getShard());
+      topic.reportHead(partition, output);
+      topics.add(topic);
+    }
     topics.forEach(topic -> topic.reportJointHeads(output));
-    return hasRead;
+    return hasRead || !confirmedPartitions.isEmpty();
   }
 
   /**

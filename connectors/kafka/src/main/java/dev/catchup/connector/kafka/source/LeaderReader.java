@@ -13,6 +13,7 @@ import dev.catchup.connector.kafka.source.ReadResult.Failure;
 import dev.catchup.connector.kafka.source.ReadResult.Fetched;
 import dev.catchup.connector.kafka.source.ReadResult.Retry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +59,7 @@ final class LeaderReader implements AutoCloseable {
     Map<TopicPartition, ReadResult> results = new HashMap<>();
     Map<TopicPartition, Verify> verifications = new HashMap<>();
     Map<TopicPartition, Fetch> fetches = new LinkedHashMap<>();
+    List<PartitionRoute> checkedRoutes = new ArrayList<>();
     for (ReadRequest request : requests) {
       TopicPartition partition = request.route().partition();
       switch (request) {
@@ -65,6 +67,7 @@ final class LeaderReader implements AutoCloseable {
         case Fetch fetch when connection.equals(fetch.verifiedConnection()) ->
             fetches.put(partition, fetch);
         case Fetch _ -> results.put(partition, Retry.AFTER_VERIFICATION);
+        case ReadRequest.CheckEpoch check -> checkedRoutes.add(check.route());
         case CheckSize size -> results.put(partition, checkSize(size.check()));
       }
     }
@@ -72,14 +75,18 @@ final class LeaderReader implements AutoCloseable {
       results.putAll(
           new LogVerifier(client, session, connection, leader, verifications).verifyLogs());
     }
-    if (!fetches.isEmpty()) {
-      fetchRecords(fetches, maxByteCount, results);
+    if (!fetches.isEmpty() || !checkedRoutes.isEmpty()) {
+      fetchRecords(fetches, checkedRoutes, maxByteCount, results);
       fetchPendingPages(fetches, maxByteCount, results);
     }
     if (!connection.equals(client.getConnection())) {
       throw new IOException("the connection was closed during a read");
     }
     return results;
+  }
+
+  long readMetadataOffset() throws IOException {
+    return client.findMetadataOffset(leader);
   }
 
   /** May be called on any thread. */
@@ -100,20 +107,32 @@ final class LeaderReader implements AutoCloseable {
   }
 
   private void fetchRecords(
-      Map<TopicPartition, Fetch> fetches, int maxByteCount, Map<TopicPartition, ReadResult> results)
+      Map<TopicPartition, Fetch> fetches,
+      List<PartitionRoute> checkedRoutes,
+      int maxByteCount,
+      Map<TopicPartition, ReadResult> results)
       throws IOException {
     Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
     fetches.forEach(
         (partition, fetch) ->
-            partitions.put(partition, createFetch(fetch, fetch.offset(), fetch.maxByteCount())));
+            partitions.put(
+                partition, createFetch(fetch.route(), fetch.offset(), fetch.maxByteCount())));
     for (Fetch fetch : fetches.values()) {
-      partitions.computeIfAbsent(getNextPartition(fetch), _ -> createFetch(fetch, 0, 0));
+      partitions.computeIfAbsent(getNextPartition(fetch), _ -> createFetch(fetch.route(), 0, 0));
     }
+    checkedRoutes.forEach(
+        route -> partitions.put(route.partition(), createFetch(route, Long.MAX_VALUE, 0)));
     long sentNanos = System.nanoTime();
     Map<TopicPartition, PartitionData> pages =
         holeResolver == null
             ? session.fetchChanges(partitions, maxByteCount)
             : session.fetchInOrder(partitions, maxByteCount);
+    for (PartitionRoute route : checkedRoutes) {
+      PartitionData page = pages.get(route.partition());
+      if (page != null) {
+        results.put(route.partition(), parseEpochCheck(page, sentNanos));
+      }
+    }
     HeapShares shares = HeapShares.divideHeap(pages.values(), maxByteCount);
     long remainingFillByteCount = HoleResolver.MAX_FILL_BYTE_COUNT;
     for (Fetch fetch : fetches.values()) {
@@ -148,9 +167,20 @@ final class LeaderReader implements AutoCloseable {
     return new TopicPartition(fetch.route().partition().topic(), fetch.route().partitionCount());
   }
 
-  private static FetchRequest.PartitionData createFetch(Fetch fetch, long offset, int byteCount) {
+  private static FetchRequest.PartitionData createFetch(
+      PartitionRoute route, long offset, int byteCount) {
     return new FetchRequest.PartitionData(
-        fetch.route().topicId(), offset, -1, byteCount, Optional.of(fetch.route().leaderEpoch()));
+        route.topicId(), offset, -1, byteCount, Optional.of(route.leaderEpoch()));
+  }
+
+  /** A replica compares the topic ID, then the epoch, and only then the impossible offset. */
+  private static ReadResult parseEpochCheck(PartitionData page, long sentNanos) {
+    return switch (Errors.forCode(page.errorCode())) {
+      case OFFSET_OUT_OF_RANGE, UNKNOWN_LEADER_EPOCH ->
+          new ReadResult.EpochChecked(false, sentNanos);
+      case FENCED_LEADER_EPOCH -> new ReadResult.EpochChecked(true, sentNanos);
+      default -> Retry.AT_NEXT_INTERVAL;
+    };
   }
 
   private static @Nullable ReadResult checkErrors(

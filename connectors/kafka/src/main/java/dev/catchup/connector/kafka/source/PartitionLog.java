@@ -130,6 +130,11 @@ final class PartitionLog {
     return reached == null || sizeCheck != null ? null : reached.requestedNanos();
   }
 
+  /** Returns whether a head as of {@code nanos} or later has been reported. */
+  boolean isReportedAt(long nanos) {
+    return heads.isReportedAt(nanos);
+  }
+
   /** Returns the check that is due, now that the records have been read. */
   @Nullable ReplicaSizeCheck findSizeCheck() {
     return heads.getReached() == null ? null : sizeCheck;
@@ -302,6 +307,10 @@ final class PartitionLog {
     compaction.recordInterruption();
     heads.forgetHeads();
     isPositioned = false;
+  }
+
+  void forgetHeads() {
+    heads.forgetHeads();
   }
 
   void recordCorruption() {

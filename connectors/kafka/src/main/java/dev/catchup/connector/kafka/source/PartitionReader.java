@@ -17,6 +17,8 @@ import dev.catchup.spi.source.SourceBatch;
 import dev.catchup.spi.source.SourceEvent;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.Node;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the requests that one {@link PartitionLog} needs, and passes their results to it. */
@@ -39,11 +41,17 @@ final class PartitionReader {
   /** A shorter catch-up is no problem, on which a standby agent would begin to read too. */
   private static final Duration SHORT_CATCH_UP = Duration.ofSeconds(3);
 
+  private static final Failure NO_PROOF =
+      new Failure(
+          Failure.Kind.UNREADABLE,
+          "it does not follow the controller quorum, and not all other replicas confirm that it is the leader");
+
   private final ShardId shard;
   private final PartitionLog log;
   private final BrokerBudgets budgets;
   private State state = State.URGENT;
   private @Nullable PartitionRoute route;
+  private LeaderProof proof = new LeaderProof(System.nanoTime());
 
   /** The connection on which the leader has shown that it has the log that was read. */
   private @Nullable Connection verifiedConnection;
@@ -76,6 +84,16 @@ final class PartitionReader {
     return route;
   }
 
+  LeaderProof getProof() {
+    return proof;
+  }
+
+  /** Returns as of when the reached head is proved to be current, or null. */
+  @Nullable Long findHeadNanos() {
+    Long reachedNanos = log.findReachedNanos();
+    return reachedNanos == null ? null : proof.findProvedNanos(reachedNanos);
+  }
+
   boolean isSuspended() {
     return state == State.SUSPENDED;
   }
@@ -90,9 +108,9 @@ final class PartitionReader {
       if (newRoute.leaderEpoch() < route.leaderEpoch() && !isFailing()) {
         return; // The description is from a broker that has missed an election.
       }
-      if (newRoute.leaderEpoch() == route.leaderEpoch()
-          && newRoute.leader().equals(route.leader())) {
+      if (newRoute.hasSameLeader(route)) {
         route = newRoute;
+        proof.setReplicas(newRoute.otherReplicas(), System.nanoTime());
         return;
       }
     }
@@ -100,6 +118,7 @@ final class PartitionReader {
     if (newRoute == null) {
       log.interruptRead();
     }
+    log.forgetHeads(); // The next leader's proof says nothing about them.
     restartRequests();
   }
 
@@ -211,6 +230,49 @@ final class PartitionReader {
     return beginRequest(log.createVerification(requireNonNull(route), verifiedConnection));
   }
 
+  Item createEpochCheck(Node replica, long nowNanos) {
+    proof.recordRequest(replica, nowNanos);
+    return new Item(this, new ReadRequest.CheckEpoch(requireNonNull(route), replica));
+  }
+
+  /** Returns whether {@code result} confirms the present leader. */
+  boolean acceptEpochCheck(ReadRequest.CheckEpoch check, ReadResult result) {
+    if (isSuspended()
+        || route == null
+        || !route.hasSameLeader(check.route())
+        || !(result instanceof ReadResult.EpochChecked checked)) {
+      return false;
+    }
+    if (checked.hasLaterEpoch()) {
+      proof.recordLaterEpoch();
+    } else {
+      proof.recordConfirmation(check.replica(), checked.requestedNanos());
+    }
+    return !checked.hasLaterEpoch();
+  }
+
+  /**
+   * Returns {@code result}, unless its broker may have been deposed for too long.
+   *
+   * @param appliedNanos a time of which the broker had applied all elections before it answered
+   */
+  ReadResult checkLeader(ReadResult result, long startNanos, @Nullable Long appliedNanos) {
+    if (!(result instanceof Verified || result instanceof Fetched)) {
+      return result;
+    }
+    if (appliedNanos != null) {
+      proof.recordControllerProof(appliedNanos);
+    }
+    if (proof.isOverdue(startNanos)) {
+      return NO_PROOF;
+    }
+    // The log of a deposed leader lacks what was read from its successor.
+    boolean isShorter =
+        result instanceof Verified verified
+            && (verified.isTruncated() || verified.head().endOffset() < log.getNextOffset());
+    return isShorter && !proof.wasCurrentAtStart() ? Retry.AT_NEXT_INTERVAL : result;
+  }
+
   /** Returns false if the result of {@code request} is outdated, and must not be passed on. */
   @SuppressWarnings("ReferenceEquality")
   boolean endRequest(ReadRequest request) {
@@ -231,6 +293,7 @@ final class PartitionReader {
       case Verified verified -> acceptVerification(verified, output);
       case Fetched fetched -> acceptPage((ReadRequest.Fetch) request, fetched, output);
       case SizeChecked checked -> acceptSizeCheck(request.route(), checked, output);
+      case ReadResult.EpochChecked _ -> throw new IllegalArgumentException("result: " + result);
       case Retry.AFTER_VERIFICATION -> {
         verifiedConnection = null;
         state = State.URGENT;
@@ -253,6 +316,8 @@ final class PartitionReader {
     verifiedConnection = null;
     pendingRequest = null;
     retryNanos = System.nanoTime();
+    proof = new LeaderProof(retryNanos);
+    proof.setReplicas(route == null ? List.of(Node.noNode()) : route.otherReplicas(), retryNanos);
     state = isSuspended() ? state : State.URGENT;
   }
 

@@ -21,7 +21,7 @@ record PartitionRoute(
     int leaderEpoch,
     List<Node> otherReplicas,
     List<Node> followers) {
-  boolean isReplicated() {
-    return !otherReplicas.isEmpty();
+  boolean hasSameLeader(PartitionRoute other) {
+    return leaderEpoch == other.leaderEpoch && leader.equals(other.leader);
   }
 }

@@ -1,6 +1,7 @@
 package dev.catchup.connector.kafka.source;
 
 import dev.catchup.connector.kafka.client.BatchClient.Connection;
+import org.apache.kafka.common.Node;
 import org.jspecify.annotations.Nullable;
 
 /** What the reader's thread asks a {@link LeaderReader} about one partition. */
@@ -36,6 +37,9 @@ sealed interface ReadRequest {
       boolean isCompacted,
       FollowerSelection followers)
       implements ReadRequest {}
+
+  /** Asks a replica other than the leader whether it has a later leader epoch. */
+  record CheckEpoch(PartitionRoute route, Node replica) implements ReadRequest {}
 
   /** Asks for one step of {@code check}. */
   record CheckSize(PartitionRoute route, ReplicaSizeCheck check) implements ReadRequest {}

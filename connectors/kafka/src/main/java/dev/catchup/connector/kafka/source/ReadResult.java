@@ -29,6 +29,8 @@ sealed interface ReadResult {
 
   record SizeChecked(ReplicaSizeCheck.Outcome outcome, long byteCount) implements ReadResult {}
 
+  record EpochChecked(boolean hasLaterEpoch, long requestedNanos) implements ReadResult {}
+
   /** The request is to be repeated in another form. */
   enum Retry implements ReadResult {
     /** The broker may have restarted. */

@@ -1,5 +1,7 @@
 package dev.catchup.connector.kafka.source;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.connector.kafka.source.BrokerChannel.ChannelKey;
 import dev.catchup.connector.kafka.source.BrokerChannel.Item;
@@ -11,8 +13,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.OptionalLong;
 import org.apache.kafka.common.Node;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when each broker is read, and for which partitions. */
 final class ReadScheduler implements AutoCloseable {
@@ -20,7 +23,7 @@ final class ReadScheduler implements AutoCloseable {
   static final long INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
   /** How long a read that has ended waits for those that began with it, if they are aligned. */
-  private static final long ALIGNMENT_TIMEOUT_NANOS = Duration.ofMillis(50).toNanos();
+  static final long ALIGNMENT_TIMEOUT_NANOS = Duration.ofMillis(50).toNanos();
 
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -34,8 +37,10 @@ final class ReadScheduler implements AutoCloseable {
   private final BrokerBudgets budgets;
   private final Runnable onCompletion;
   private final Map<ChannelKey, BrokerChannel> channels = new HashMap<>();
-  private final Map<Node, ControllerProbe> probes = new ConcurrentHashMap<>();
   private final long originNanos = System.nanoTime();
+
+  /** Null until a replica is silent. */
+  private @Nullable ControllerProbe probe;
 
   ReadScheduler(
       KafkaSettings settings, String clientId, BrokerBudgets budgets, Runnable onCompletion) {
@@ -45,11 +50,10 @@ final class ReadScheduler implements AutoCloseable {
     this.onCompletion = onCompletion;
   }
 
-  /** Returns whether {@code broker} may not answer, or may have outdated metadata. */
+  /** Returns whether {@code broker} may not answer. */
   boolean isSuspect(Node broker) {
     BrokerChannel channel = channels.get(new ChannelKey(broker, false));
-    ControllerProbe probe = probes.get(broker);
-    return (channel != null && channel.hasFailed()) || (probe != null && probe.isIsolated());
+    return channel != null && channel.hasFailed();
   }
 
   /** Returns whether a responsive broker has a read that began after {@code nanos}. */
@@ -71,12 +75,21 @@ final class ReadScheduler implements AutoCloseable {
   long startReads(List<PartitionReader> partitions, boolean isAligned, SourceBatch output) {
     long nowNanos = System.nanoTime();
     Map<ChannelKey, List<PartitionReader>> partitionsByKey = new HashMap<>();
+    Map<Node, List<PartitionReader>> partitionsByReplica = new HashMap<>();
     for (PartitionReader partition : partitions) {
       ChannelKey key = partition.findChannelKey();
       if (key != null) {
         partitionsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(partition);
+        for (Node replica : requireNonNull(partition.getRoute()).otherReplicas()) {
+          partitionsByReplica.computeIfAbsent(replica, _ -> new ArrayList<>()).add(partition);
+        }
       }
     }
+    long leaderCount = partitionsByKey.keySet().stream().map(ChannelKey::broker).distinct().count();
+    partitionsByReplica.remove(Node.noNode());
+    partitionsByReplica
+        .keySet()
+        .forEach(replica -> partitionsByKey.putIfAbsent(new ChannelKey(replica, false), List.of()));
     closeIdleChannels(partitionsByKey, nowNanos);
     List<Node> brokers =
         partitionsByKey.keySet().stream()
@@ -87,7 +100,7 @@ final class ReadScheduler implements AutoCloseable {
     int maxByteCount =
         Math.min(
             settings.getMaxFetchByteCount(),
-            Math.max(MIN_RESPONSE_BYTE_COUNT, MAX_BYTE_COUNT / Math.max(1, brokers.size())));
+            Math.max(MIN_RESPONSE_BYTE_COUNT, MAX_BYTE_COUNT / (int) Math.max(1, leaderCount)));
     long waitNanos = isAligned ? ALIGNMENT_TIMEOUT_NANOS : INTERVAL_NANOS;
     for (var entry : partitionsByKey.entrySet()) {
       ChannelKey key = entry.getKey();
@@ -107,15 +120,20 @@ final class ReadScheduler implements AutoCloseable {
       if (key.readsBacklogs()) {
         BrokerBudgets.Plan plan =
             budgets.planRead(key.broker(), readyPartitions, isDue, maxByteCount, output);
-        startRead(key, channel, plan.items(), plan.maxByteCount());
+        startRead(channel, plan.items(), plan.maxByteCount());
         waitNanos = Math.min(waitNanos, plan.delayNanos());
-      } else if (isDue || readyPartitions.stream().anyMatch(PartitionReader::isUrgent)) {
+        continue;
+      }
+      List<PartitionReader> followed = partitionsByReplica.getOrDefault(key.broker(), List.of());
+      if (isDue
+          || readyPartitions.stream().anyMatch(PartitionReader::isUrgent)
+          || followed.stream().anyMatch(partition -> partition.getProof().isUrgent(key.broker()))) {
+        List<Item> items = new ArrayList<>();
         // With half of a response, a hot partition leaves room for the others.
-        List<Item> items =
-            readyPartitions.stream()
-                .map(partition -> partition.createRequest(maxByteCount / 2))
-                .toList();
-        startRead(key, channel, items, maxByteCount);
+        readyPartitions.forEach(partition -> items.add(partition.createRequest(maxByteCount / 2)));
+        followed.forEach(
+            partition -> items.add(partition.createEpochCheck(key.broker(), nowNanos)));
+        startRead(channel, items, maxByteCount);
       }
     }
     return waitNanos;
@@ -136,10 +154,23 @@ final class ReadScheduler implements AutoCloseable {
     return reads;
   }
 
+  /** Returns a time of which the broker had applied all elections before {@code read}, or null. */
+  @Nullable Long findAppliedNanos(Read read) {
+    OptionalLong offset = read.getMetadataOffset();
+    if (offset.isEmpty()) {
+      return null;
+    }
+    probe =
+        probe == null ? new ControllerProbe(settings, clientId, budgets.getAgentCount()) : probe;
+    return probe.acceptOffset(read.broker(), offset.getAsLong());
+  }
+
   @Override
   public void close() {
     channels.values().forEach(BrokerChannel::close);
-    probes.values().forEach(ControllerProbe::close);
+    if (probe != null) {
+      probe.close();
+    }
   }
 
   private boolean isAwaitingAlignedRead() {
@@ -149,23 +180,19 @@ final class ReadScheduler implements AutoCloseable {
         .anyMatch(
             read ->
                 read != null
-                    && !read.results().isDone()
+                    && !read.response().isDone()
                     && System.nanoTime() - read.startNanos() < ALIGNMENT_TIMEOUT_NANOS);
   }
 
-  private void startRead(
-      ChannelKey key, BrokerChannel channel, List<Item> items, int maxByteCount) {
-    if (items.isEmpty()) {
-      return;
+  private static void startRead(BrokerChannel channel, List<Item> items, int maxByteCount) {
+    long nowNanos = System.nanoTime();
+    boolean needsController =
+        items.stream()
+            .filter(item -> !(item.request() instanceof ReadRequest.CheckEpoch))
+            .anyMatch(item -> item.partition().getProof().needsController(nowNanos));
+    if (!items.isEmpty()) {
+      channel.startRead(items, maxByteCount, needsController);
     }
-    ControllerProbe probe = null;
-    if (items.stream().anyMatch(item -> item.request().route().isReplicated())) {
-      probe =
-          probes.computeIfAbsent(
-              key.broker(), broker -> new ControllerProbe(settings, clientId, broker, probes));
-      probe.requestCheck();
-    }
-    channel.startRead(items, maxByteCount, probe);
   }
 
   private void closeIdleChannels(
@@ -178,13 +205,6 @@ final class ReadScheduler implements AutoCloseable {
           && nowNanos - channel.getLastStartNanos() > IDLE_TIMEOUT_NANOS) {
         channels.remove(key);
         channel.close();
-        ControllerProbe probe =
-            channels.containsKey(new ChannelKey(key.broker(), !key.readsBacklogs()))
-                ? null
-                : probes.remove(key.broker());
-        if (probe != null) {
-          probe.close();
-        }
       }
     }
   }

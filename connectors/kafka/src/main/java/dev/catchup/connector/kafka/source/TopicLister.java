@@ -1,6 +1,7 @@
 package dev.catchup.connector.kafka.source;
 
 import dev.catchup.connector.kafka.client.BatchClient;
+import dev.catchup.connector.kafka.client.ControllerAnswer;
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.TablePatterns;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -34,6 +36,9 @@ final class TopicLister {
 
   /** An agent that has begun no listing for this long no longer uses this lister. */
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
+  private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration METADATA_POLL_INTERVAL = Duration.ofMillis(50);
 
   private final KafkaSettings settings;
   private final TablePatterns patterns;
@@ -106,21 +111,29 @@ final class TopicLister {
             brokers,
             MAX_ATTEMPT_COUNT,
             (client, broker) -> {
-              if (client
-                  .queryController(broker)
-                  .filter(ages -> ControllerProbe.hasCurrentMetadata(broker, ages))
-                  .isEmpty()) {
-                throw new IOException(
-                    "broker %s:%d does not reach the controller quorum, so it may not know all topics"
-                        .formatted(broker.host(), broker.port()));
-              }
+              awaitCurrentMetadata(client, broker);
               return query.run(client, broker);
             });
     hasFailed = false;
     return result;
   }
 
-  /** The controller names brokers by their IDs, which a bootstrap address does not reveal. */
+  /** A broker forwards requests and fetches metadata separately, so an answer proves nothing. */
+  private static void awaitCurrentMetadata(BatchClient client, Node broker) throws IOException {
+    if (client.queryController(broker) instanceof ControllerAnswer.Committed(long offset)) {
+      long deadlineNanos = System.nanoTime() + METADATA_TIMEOUT.toNanos();
+      while (client.findMetadataOffset(broker) < offset) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException(
+              "broker %s:%d lags behind the controller quorum, so it may not know all topics"
+                  .formatted(broker.host(), broker.port()));
+        }
+        LockSupport.parkNanos(METADATA_POLL_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  /** The bootstrap brokers may all be down or outdated later. */
   private void discoverBrokers() throws IOException {
     var request = new MetadataRequest.Builder(List.of(), false);
     try {

@@ -1,5 +1,7 @@
 package dev.catchup.connector.kafka.source;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.catchup.connector.kafka.client.RecordFetcher;
 import dev.catchup.connector.kafka.format.ToastSearch;
 import dev.catchup.connector.kafka.source.ClusterWatcher.Description;
@@ -107,7 +109,8 @@ final class TopicReader implements AutoCloseable {
   boolean needsDescription() {
     return problem != null
         || partitions.size() < shards.size()
-        || listActivePartitions().stream().anyMatch(PartitionReader::isFailing);
+        || listActivePartitions().stream()
+            .anyMatch(each -> each.isFailing() || each.getProof().isRefuted());
   }
 
   /** Returns whether an event of one partition may delete the rows of another. */
@@ -155,10 +158,17 @@ final class TopicReader implements AutoCloseable {
     }
   }
 
-  /** Follows the delivery of a page of {@code partition}. */
+  /** Follows the delivery of a page of {@code partition}, or a confirmation of its leader. */
   void reportHead(PartitionReader partition, SourceBatch output) {
-    if (!topic.format().hasTruncations()) {
-      reportHead(partition, partition.getLog().findReachedNanos(), List.of(), output);
+    Long headNanos = topic.format().hasTruncations() ? null : partition.findHeadNanos();
+    if (headNanos == null) {
+      return;
+    }
+    // Each replica's confirmation raises the time, but one head per interval is enough.
+    PartitionLog log = partition.getLog();
+    if (requireNonNull(log.findReachedNanos()) - headNanos < ReadScheduler.ALIGNMENT_TIMEOUT_NANOS
+        || !log.isReportedAt(headNanos - ReadScheduler.INTERVAL_NANOS)) {
+      reportHead(partition, headNanos, List.of(), output);
     }
   }
 
@@ -177,7 +187,7 @@ final class TopicReader implements AutoCloseable {
             .toList();
     Long oldestNanos = null;
     for (PartitionReader partition : existing) {
-      Long nanos = partition.getLog().findReachedNanos();
+      Long nanos = partition.findHeadNanos();
       if (nanos == null) {
         return;
       }

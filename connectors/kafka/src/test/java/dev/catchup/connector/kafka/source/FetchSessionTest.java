@@ -7,6 +7,7 @@ import dev.catchup.connector.contract.source.SourceRecorder;
 import dev.catchup.connector.kafka.KafkaSourceConnector;
 import dev.catchup.connector.kafka.LogDirectory;
 import dev.catchup.connector.kafka.client.BatchClient;
+import dev.catchup.connector.kafka.client.ControllerAnswer;
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.source.Head;
@@ -132,19 +133,19 @@ class FetchSessionTest extends TopicTestBase {
   }
 
   @Test
-  void learnsContactOfEveryBrokerFromOneQuery() throws Exception {
-    Node broker = admin.describeCluster().nodes().get().iterator().next();
+  void findsMetadataOffsetOfBrokerThatPassesThatOfController() throws Exception {
     try (BatchClient client =
-        new KafkaSettings(getTopic().createOptions(Map.of())).createBatchClient("test")) {
-      await()
-          .atMost(TIMEOUT)
-          .pollInSameThread()
-          .ignoreExceptions()
-          .untilAsserted(
-              () ->
-                  assertThat(client.queryController(broker).orElseThrow())
-                      .containsOnlyKeys(0, 1, 2)
-                      .allSatisfy((_, age) -> assertThat(age).isLessThan(Duration.ofSeconds(1))));
+        new KafkaSettings(getTopic().createOptions(Map.of("properties", LONG_TIMEOUTS)))
+            .createBatchClient("test")) {
+      for (Node broker : admin.describeCluster().nodes().get()) {
+        long appliedOffset = client.findMetadataOffset(broker);
+        var committed = (ControllerAnswer.Committed) client.queryController(broker);
+        assertThat(appliedOffset).isBetween(1L, committed.offset());
+        await()
+            .atMost(TIMEOUT)
+            .pollInSameThread()
+            .until(() -> client.findMetadataOffset(broker) > committed.offset());
+      }
     }
   }
 

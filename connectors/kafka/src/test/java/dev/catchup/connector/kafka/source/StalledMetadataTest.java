@@ -5,21 +5,23 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
 import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.source.SourceRecorder;
 import dev.catchup.connector.contract.source.SourceRecorder.ShardState;
 import dev.catchup.connector.kafka.KafkaSourceConnector;
 import dev.catchup.connector.kafka.client.BatchClient;
 import dev.catchup.connector.kafka.client.KafkaSettings;
 import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.Head;
 import dev.catchup.spi.source.Source;
+import dev.catchup.spi.source.SourceEvent;
 import dev.catchup.spi.source.SourceReader;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -34,43 +36,75 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Broker 1 sends heartbeats and forwards requests, but fetches no metadata from the controller. */
+/** A broker sends heartbeats and forwards requests, but fetches no metadata from the controller. */
 @Isolated
 class StalledMetadataTest extends ReplicatedTopicTestBase {
-  private static final Duration MAX_LEASE_DURATION = Duration.ofSeconds(7);
+  private long headNanos;
+  private final SourceRecorder recorder =
+      new SourceRecorder() {
+        @Override
+        public void acceptEvent(ShardId shard, SourceEvent event) {
+          super.acceptEvent(shard, event);
+          if (event instanceof Head head && shard.number() == 0) {
+            headNanos = head.requestedNanos();
+          }
+        }
+      };
 
   @Override
   Source getSource() {
     return configureSource(Map.of());
   }
 
-  @Test
-  void statesNoHeadOfFormerLeader() throws Exception {
-    useNewTopic(List.of(1, 2), Map.of());
+  /** A fetch that is in flight delivers the metadata of the first 500 ms. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "7, false"})
+  void statesNoHeadOfFormerLeader(int stallSeconds, boolean stopsSuccessor) throws Exception {
+    useNewTopic(List.of(2, 1), Map.of());
     sendRecord(producer, 0, "a", DOCUMENT);
-    try (SourceReader reader = openReader(Map.of())) {
-      ShardState shard = sink.readToHead(reader, 0);
-      try (var _ = cluster.stallMetadata(1);
-          Admin currentAdmin = Admin.create(createClientProperties(2))) {
-        long leaseEndNanos = System.nanoTime() + MAX_LEASE_DURATION.toNanos();
-        while (System.nanoTime() - leaseEndNanos < 0) {
-          sink.readToHead(reader, 0);
+    try (SourceReader reader = openReader(Map.of());
+        Admin currentAdmin = Admin.create(createClientProperties(0))) {
+      ShardState shard = recorder.readToHead(reader, 0);
+      readForDuration(reader, Duration.ofSeconds(3));
+      try (var _ = cluster.stallMetadata(2)) {
+        readForDuration(reader, Duration.ofSeconds(stallSeconds));
+        moveLeaderToBroker1(currentAdmin);
+        if (stopsSuccessor) {
+          long commitNanos = System.nanoTime();
+          cluster.signalBroker(1, "STOP");
+          recorder.readUntil(
+              reader, () -> shard.unavailableDetail != null || headNanos - commitNanos > 0);
+          assertThat(headNanos - commitNanos).isNegative();
+          cluster.signalBroker(1, "CONT");
         }
-        currentAdmin
-            .alterPartitionReassignments(
-                Map.of(
-                    new TopicPartition(topic, 0),
-                    Optional.of(new NewPartitionReassignment(List.of(2)))))
-            .all()
-            .get();
-        Path epochFile = getFiles(2, 0).getFile(0).resolveSibling("leader-epoch-checkpoint");
-        await().atMost(TIMEOUT).until(() -> Files.readAllLines(epochFile).contains("1 1"));
-        await().atMost(TIMEOUT).until(() -> appendRecord(2, "b"));
 
-        assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
+        assertThat(recorder.readToHead(reader, 0)).isSameAs(shard);
         assertThat(shard.entries).containsExactly("a=" + DOCUMENT, "b=" + DOCUMENT);
       }
+    } finally {
+      cluster.signalBroker(1, "CONT");
+    }
+  }
+
+  @Test
+  void sendsControllerNothingWhileAllReplicasAnswer() throws Exception {
+    useNewTopic(List.of(1, 2), Map.of());
+    AtomicLong queryNanos = new AtomicLong(System.nanoTime());
+    try (SourceReader reader = openReader(Map.of());
+        var _ =
+            cluster.stallControllerRequests(
+                request -> {
+                  if (request.contains("catchup-reader")) {
+                    queryNanos.set(System.nanoTime());
+                  }
+                  return false;
+                })) {
+      recorder.readToHead(reader, 0);
+      recorder.readUntil(
+          reader, () -> headNanos - queryNanos.get() > Duration.ofSeconds(3).toNanos());
     }
   }
 
@@ -97,6 +131,23 @@ class StalledMetadataTest extends ReplicatedTopicTestBase {
           .untilAsserted(
               () -> assertThat(source.listShards()).containsOnlyKeys(new ShardId(newTopic, 0)));
     }
+  }
+
+  private void readForDuration(SourceReader reader, Duration duration) {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    recorder.readUntil(reader, () -> System.nanoTime() - endNanos >= 0);
+  }
+
+  /** Broker 1 then commits the record "b". */
+  private void moveLeaderToBroker1(Admin currentAdmin) throws Exception {
+    currentAdmin
+        .alterPartitionReassignments(
+            Map.of(
+                new TopicPartition(topic, 0),
+                Optional.of(new NewPartitionReassignment(List.of(1)))))
+        .all()
+        .get();
+    await().atMost(TIMEOUT).until(() -> appendRecord(1, "b"));
   }
 
   /** A producer could take its route from the broker with the outdated metadata. */

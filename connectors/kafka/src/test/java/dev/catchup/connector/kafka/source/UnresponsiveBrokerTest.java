@@ -122,7 +122,7 @@ class UnresponsiveBrokerTest extends ReplicatedTopicTestBase {
 
   /**
    * Broker 1 keeps answering as the leader, so broker 2's files show the election. Its heartbeats
-   * pass at first, so it stays the leader after its lease has ended, which broker 2 confirms.
+   * pass at first, so it stays the leader, which broker 2 confirms.
    */
   @Test
   void leavesLeaderThatHasLostController() throws Exception {
@@ -137,8 +137,8 @@ class UnresponsiveBrokerTest extends ReplicatedTopicTestBase {
           cluster
               .getControllerProxy()
               .stallRequests(request -> stallsHeartbeats.get() || !isHeartbeat(request))) {
-        long leaseEndNanos = System.nanoTime() + Duration.ofSeconds(2).toNanos();
-        while (System.nanoTime() - leaseEndNanos < 0) {
+        long endNanos = System.nanoTime() + Duration.ofSeconds(2).toNanos();
+        while (System.nanoTime() - endNanos < 0) {
           sink.readToHead(reader, 0);
         }
         assertThat(sink.readToHead(reader, 0)).isSameAs(shard);
