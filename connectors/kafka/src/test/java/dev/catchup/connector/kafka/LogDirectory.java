@@ -23,9 +23,14 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.AbortedTxn;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.log.TransactionIndex;
 
 /** Writes a broker's log directory directly, for states that a broker does not reach on demand. */
 public final class LogDirectory {
@@ -44,6 +49,16 @@ public final class LogDirectory {
   public static SimpleRecord createRecord(String key, String title) {
     return new SimpleRecord(
         key.getBytes(UTF_8), title == null ? null : createDocument(title).getBytes(UTF_8));
+  }
+
+  public static MemoryRecords createTransaction(long offset, long producerId, String key) {
+    return MemoryRecords.withTransactionalRecords(
+        offset, Compression.NONE, producerId, (short) 0, 0, 0, createRecord(key, key));
+  }
+
+  public static MemoryRecords createMarker(long offset, long producerId, ControlRecordType type) {
+    return MemoryRecords.withEndTransactionMarker(
+        offset, 0, 0, producerId, (short) 0, new EndTransactionMarker(type, 0));
   }
 
   public static String createDocument(String title) {
@@ -111,6 +126,29 @@ public final class LogDirectory {
     Files.write(segment, new byte[0], CREATE, APPEND);
     for (MemoryRecords batch : batches) {
       Files.write(segment, Utils.toArray(batch.buffer()), APPEND);
+    }
+  }
+
+  public Path getAbortIndex(int shard, long baseOffset) {
+    return new SegmentFiles(directory.resolve(TOPIC + "-" + shard)).getAbortIndex(baseOffset);
+  }
+
+  /** Writes an entry of a {@code .txnindex} with the broker's own class. */
+  public void appendAbort(
+      int shard,
+      long baseOffset,
+      long producerId,
+      long firstOffset,
+      long markerOffset,
+      long stableOffset)
+      throws IOException {
+    try (var index = new TransactionIndex(baseOffset, getAbortIndex(shard, baseOffset).toFile())) {
+      index.append(
+          new AbortedTxn()
+              .setProducerId(producerId)
+              .setFirstOffset(firstOffset)
+              .setLastOffset(markerOffset)
+              .setLastStableOffset(stableOffset));
     }
   }
 

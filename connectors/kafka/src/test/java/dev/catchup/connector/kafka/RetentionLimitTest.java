@@ -24,8 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica's first segment under {@code retention.bytes} and under tiered storage. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -123,12 +123,12 @@ class RetentionLimitTest {
     waitForScope(3);
   }
 
-  @Test
-  @ExpectedToFail(value = "L21", withExceptions = AssertionError.class)
-  void findsLostSegmentOfCompactedLogBelowItsSizeLimit() throws Exception {
+  /** The remaining segment is far below the limit, or within its last tenth. */
+  @ParameterizedTest
+  @CsvSource({"'compact,delete', 1000000", "delete, 620"})
+  void findsLostSegmentThatSizeLimitCouldExplain(String policy, String limit) throws Exception {
     Files.delete(
-        auditCopyOfTwoSegments(
-            Map.of("retention.bytes", "1000000", "cleanup.policy", "compact,delete")));
+        auditCopyOfTwoSegments(Map.of("retention.bytes", limit, "cleanup.policy", policy)));
 
     String verdict =
         await()
@@ -136,6 +136,18 @@ class RetentionLimitTest {
                 () -> auditor.fetchJson("status/replica/0").toString(),
                 text -> text.contains("MISSING") || text.contains("\"scope_from_position\":1"));
     assertThat(verdict).contains("MISSING");
+  }
+
+  /** As after a removal by size, and a compaction of the remaining segments. */
+  @Test
+  void acceptsRecordedRemovalFromCompactedLogBelowItsSizeLimit() throws Exception {
+    Path segment =
+        auditCopyOfTwoSegments(
+            Map.of("retention.bytes", "1000000", "cleanup.policy", "compact,delete"));
+    Files.writeString(segment.resolveSibling("leader-epoch-checkpoint"), "0\n1\n0 1\n");
+    Files.delete(segment);
+
+    waitForScope(1);
   }
 
   /** Returns the first segment of the copy. The broker would stop if it missed one of its own. */

@@ -62,11 +62,7 @@ public record CleanupPolicy(
       byteCount =
           Math.min(byteCount, parseLimit(config, TopicConfig.LOCAL_LOG_RETENTION_BYTES_CONFIG));
     }
-    // The cleaner may have shrunk a log since it exceeded the limit.
-    return new Retention(
-        Duration.ofMillis(millis),
-        isCompacted && byteCount < Long.MAX_VALUE ? 0 : byteCount,
-        isTiered);
+    return new Retention(Duration.ofMillis(millis), byteCount, isTiered, isCompacted);
   }
 
   /** A negative value sets no limit of its own. One that the broker omits may be any. */

@@ -47,7 +47,8 @@ final class BrokerLogReader
         RecordLookup,
         CopyShardSelection {
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(50);
-  private static final int CHECKPOINT_VERSION = 5;
+  private static final int CHECKPOINT_VERSION = 6;
+  private static final int VERSION_WITHOUT_ABORT_INDEX = 5;
 
   /** A replica whose leader is silent for longer is UNKNOWN; until then its verdict only ages. */
   private static final long MAX_PROOF_AGE_NANOS = Duration.ofSeconds(5).toNanos();
@@ -113,7 +114,8 @@ final class BrokerLogReader
   /** Bytes that changed since the checkpoint are found as in a running reader, or by the scrub. */
   void readCheckpoint(DataInput input) throws IOException {
     int version = input.readInt();
-    if (version != CHECKPOINT_VERSION) {
+    boolean hasAbortIndex = version == CHECKPOINT_VERSION;
+    if (!hasAbortIndex && version != VERSION_WITHOUT_ABORT_INDEX) {
       throw new IOException("the kafka-log checkpoint has the unknown version " + version);
     }
     Map<TopicPartition, ReplicaFollower> replicasByPartition = indexReplicas();
@@ -121,9 +123,9 @@ final class BrokerLogReader
       ReplicaFollower replica =
           replicasByPartition.get(new TopicPartition(input.readUTF(), input.readInt()));
       if (replica == null) {
-        ReplicaFollower.skipCheckpoint(input, log);
+        ReplicaFollower.skipCheckpoint(input, hasAbortIndex, log);
       } else {
-        replica.readCheckpoint(input);
+        replica.readCheckpoint(input, hasAbortIndex);
       }
     }
     retention.readCheckpoint(input);
@@ -267,6 +269,7 @@ final class BrokerLogReader
     if (start.firstOffset() > 0) {
       output.getShard(shard).addCondition(new CopyCondition.FirstPosition(start.firstOffset()));
     }
+    String indexDamage = replica.describeIndexDamage();
     if (replica.getDamagedOffset() != LogCursor.NO_DAMAGE) {
       output.getShard(shard).addEvent(new CopyEvent.RowsUnreadable());
       output
@@ -275,6 +278,13 @@ final class BrokerLogReader
               new CopyCondition.StorageDamaged(
                   "the replica's log is damaged at offset %d, where consumers and followers would fail; replicate the partition to this broker again"
                       .formatted(replica.getDamagedOffset())));
+    } else if (indexDamage != null) {
+      output
+          .getShard(shard)
+          .addCondition(
+              new CopyCondition.StorageDamaged(
+                  "the replica's %s, so it would give a read_committed consumer other records than the committed ones; replicate the partition to this broker again"
+                      .formatted(indexDamage)));
     }
   }
 

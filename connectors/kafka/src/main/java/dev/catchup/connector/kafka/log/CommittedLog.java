@@ -1,6 +1,7 @@
 package dev.catchup.connector.kafka.log;
 
 import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -38,6 +39,7 @@ final class CommittedLog {
   static final int MIN_READ_OFFSET_COUNT = 1024;
 
   private final LogCursor cursor;
+  private final AbortIndexCheck abortIndex;
   private final Map<Long, Deque<Marker>> markersByProducer = new HashMap<>();
   private int markerCount;
   private @Nullable LogCursor markerCursor;
@@ -45,6 +47,7 @@ final class CommittedLog {
   private boolean isAwaitingMarker;
   private boolean hasYielded;
   private volatile List<SegmentChecksum> checksums = List.of();
+  private volatile List<SegmentChecksum> indexChecksums = List.of();
   private volatile boolean isOutdated;
 
   /** The highest base offset of a segment that the scrub did not find, or -1. */
@@ -52,13 +55,32 @@ final class CommittedLog {
 
   CommittedLog(ReplicaStorage storage) {
     cursor = new LogCursor(storage);
+    abortIndex = new AbortIndexCheck(storage);
   }
 
   /** Continues the pass whose cursor was saved. Markers above the cursor are read again. */
-  void readCheckpoint(DataInput input) throws IOException {
+  void readCheckpoint(DataInput input, boolean hasAbortIndex) throws IOException {
     cursor.readCheckpoint(input);
+    if (hasAbortIndex) {
+      abortIndex.readCheckpoint(input);
+    }
     endOffset = cursor.getNextOffset();
     checksums = cursor.listChecksums();
+    indexChecksums = abortIndex.listChecksums();
+  }
+
+  void writeCheckpoint(DataOutput output) throws IOException {
+    cursor.writeCheckpoint(output);
+    abortIndex.writeCheckpoint(output);
+  }
+
+  /** Returns how a {@code .txnindex} file contradicts the markers, or null. */
+  @Nullable String describeIndexDamage() {
+    return abortIndex.describeDamage();
+  }
+
+  boolean hasIndexDamageEnded() {
+    return abortIndex.hasDamageEnded(cursor.getStartOffset());
   }
 
   LogCursor getCursor() {
@@ -83,6 +105,11 @@ final class CommittedLog {
   /** Describes every byte on which the delivered changes rest. Thread-safe. */
   List<SegmentChecksum> getChecksums() {
     return checksums;
+  }
+
+  /** Like {@link #getChecksums}, for the {@code .txnindex} files. */
+  List<SegmentChecksum> getIndexChecksums() {
+    return indexChecksums;
   }
 
   /** States that the files no longer match {@link #getChecksums}. Thread-safe. */
@@ -111,16 +138,22 @@ final class CommittedLog {
     hasYielded = false;
     long minOffset = cursor.getNextOffset() + MIN_READ_OFFSET_COUNT;
     long absentBaseOffset = absentOffset.get();
-    cursor.readBatches(
-        endOffset,
-        batch -> {
-          hasYielded = cursor.getNextOffset() >= minOffset && mustYield.getAsBoolean();
-          return !hasYielded && deliverBatch(batch, consumer);
-        });
+    try {
+      cursor.readBatches(
+          endOffset,
+          batch -> {
+            hasYielded = cursor.getNextOffset() >= minOffset && mustYield.getAsBoolean();
+            return !hasYielded && deliverBatch(batch, consumer);
+          });
+    } finally {
+      abortIndex.closeIndex();
+    }
     if (absentBaseOffset >= cursor.getStartOffset()) {
       throw new LogCursor.LogReplacedException("the segment " + absentBaseOffset + " was removed");
     }
     checksums = cursor.listChecksums();
+    abortIndex.dropSegmentsBelow(cursor.getStartOffset());
+    indexChecksums = abortIndex.listChecksums();
   }
 
   private boolean deliverBatch(StoredBatch batch, RecordConsumer consumer) throws IOException {
@@ -131,8 +164,12 @@ final class CommittedLog {
     Marker marker = batch.needsMarker() ? findMarker(batch.getProducerId()) : null;
     if (batch.needsMarker()) {
       isAwaitingMarker = marker == null;
-      if (marker == null || !marker.isCommit()) {
-        return !isAwaitingMarker;
+      if (marker == null) {
+        return false;
+      }
+      abortIndex.acceptBatch(batch.getProducerId(), batch.getBaseOffset(), marker.isCommit());
+      if (!marker.isCommit()) {
+        return true;
       }
     }
     batch.readRecords(
@@ -180,10 +217,10 @@ final class CommittedLog {
     }
   }
 
-  private void removeMarker(StoredBatch batch) {
+  private void removeMarker(StoredBatch batch) throws IOException {
     Deque<Marker> markers = markersByProducer.get(batch.getProducerId());
     if (markers != null && markers.getFirst().offset() < batch.getNextOffset()) {
-      markers.removeFirst();
+      abortIndex.acceptMarker(batch.getProducerId(), markers.removeFirst().offset(), cursor);
       markerCount--;
       if (markers.isEmpty()) {
         markersByProducer.remove(batch.getProducerId());

@@ -127,6 +127,15 @@ final class LogCursor {
     return startOffset;
   }
 
+  /** Returns that of the present segment. */
+  long getBaseOffset() {
+    return baseOffset;
+  }
+
+  boolean readsDisk() {
+    return nextOffset < scanEndOffset;
+  }
+
   long getNextOffset() {
     return nextOffset;
   }
@@ -243,9 +252,7 @@ final class LogCursor {
     Path file = files.getFile(baseOffset);
     try (var cacheReader = SegmentReader.openCache(file, size);
         var diskReader =
-            nextOffset < scanEndOffset
-                ? SegmentReader.openDisk(file, size, storage.disk())
-                : cacheReader) {
+            readsDisk() ? SegmentReader.openDisk(file, size, storage.disk()) : cacheReader) {
       for (ByteBuffer bytes; (bytes = selectBatch(cacheReader, diskReader)) != null; ) {
         long batchOffset = bytes.getLong(0);
         if (batchOffset >= endOffset && !isComplete) {

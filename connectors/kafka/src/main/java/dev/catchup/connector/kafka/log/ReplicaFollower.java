@@ -74,29 +74,33 @@ final class ReplicaFollower {
     decoder = createDecoder();
   }
 
-  void readCheckpoint(DataInput input) throws IOException {
+  /** Without {@code hasAbortIndex}, a replica that has such files is scanned again. */
+  void readCheckpoint(DataInput input, boolean hasAbortIndex) throws IOException {
     if (input.readBoolean()) {
       CommittedLog restored = new CommittedLog(storage);
-      restored.readCheckpoint(input);
-      log = restored;
-      isResumed = true;
+      restored.readCheckpoint(input, hasAbortIndex);
+      isResumed = hasAbortIndex || !restored.getCursor().getFiles().hasAbortIndex();
+      log = isResumed ? restored : null;
     }
   }
 
   /** Passes the checkpoint of a replica that is no longer audited. */
-  static void skipCheckpoint(DataInput input, BrokerLog brokerLog) throws IOException {
+  static void skipCheckpoint(DataInput input, boolean hasAbortIndex, BrokerLog brokerLog)
+      throws IOException {
     if (input.readBoolean()) {
-      new LogCursor(new ReplicaStorage(brokerLog.directory(), brokerLog.disk(), OtherReplicas.NONE))
-          .readCheckpoint(input);
+      new CommittedLog(
+              new ReplicaStorage(brokerLog.directory(), brokerLog.disk(), OtherReplicas.NONE))
+          .readCheckpoint(input, hasAbortIndex);
     }
   }
 
   void writeCheckpoint(DataOutput output) throws IOException {
     CommittedLog current = log;
-    boolean canResume = current != null && incompleteKeys.isEmpty();
+    boolean canResume =
+        current != null && incompleteKeys.isEmpty() && current.describeIndexDamage() == null;
     output.writeBoolean(canResume);
     if (current != null && canResume) {
-      current.getCursor().writeCheckpoint(output);
+      current.writeCheckpoint(output);
     }
   }
 
@@ -119,6 +123,11 @@ final class ReplicaFollower {
   long getStartOffset() {
     CommittedLog current = log;
     return current == null ? 0 : current.getCursor().getStartOffset();
+  }
+
+  @Nullable String describeIndexDamage() {
+    CommittedLog current = log;
+    return current == null ? null : current.describeIndexDamage();
   }
 
   long getDamagedOffset() {
@@ -149,7 +158,7 @@ final class ReplicaFollower {
   boolean detectChange() {
     CommittedLog current = log;
     provenEpoch = LeaderHead.NO_EPOCH;
-    if (current != null && current.isOutdated()) {
+    if (current != null && (current.isOutdated() || current.hasIndexDamageEnded())) {
       log = null;
       current = null;
     }

@@ -42,6 +42,9 @@ final class RetentionCheck {
   /** Lost entries expire too, so the leader is asked again. */
   private static final long RECHECK_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** A broker records a new start offset just after it has removed a segment. */
+  private static final long RECORD_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final Start COMPLETE = new Start(0, 0, true);
 
   private final Map<TopicPartition, Start> startsByPartition = new HashMap<>();
@@ -51,6 +54,9 @@ final class RetentionCheck {
 
   /** The replicas whose policy has been read regularly since their start was last confirmed. */
   private final Set<TopicPartition> observedPartitions = new HashSet<>();
+
+  /** Since when each replica has begun above the start offset that its broker has recorded. */
+  private final Map<TopicPartition, Long> unrecordedNanosByPartition = new HashMap<>();
 
   private final Path logDirectory;
   private Map<String, Retention> lastRetentions = Map.of();
@@ -74,7 +80,8 @@ final class RetentionCheck {
             new Retention(
                 Duration.ofMillis(start.getRetentionMillis()),
                 start.hasRetentionBytes() ? start.getRetentionBytes() : Long.MAX_VALUE,
-                start.getIsTiered()));
+                start.getIsTiered(),
+                start.getIsCompacted()));
       }
     }
   }
@@ -83,6 +90,7 @@ final class RetentionCheck {
     startsByPartition.remove(partition);
     retentionsByPartition.remove(partition);
     observedPartitions.remove(partition);
+    unrecordedNanosByPartition.remove(partition);
   }
 
   void writeCheckpoint(DataOutput output) throws IOException {
@@ -101,7 +109,8 @@ final class RetentionCheck {
             entry
                 .setRetentionMillis(retention.age().toMillis())
                 .setRetentionBytes(retention.byteCount())
-                .setIsTiered(retention.isTiered());
+                .setIsTiered(retention.isTiered())
+                .setIsCompacted(retention.isCompacted());
           }
           proto.addStarts(entry);
         });
@@ -184,8 +193,11 @@ final class RetentionCheck {
       Retention present = retentions.get(partition.topic());
       if (present != null) {
         Retention lowest = retentionsByPartition.getOrDefault(partition, present);
-        readByteCount(partition)
-            .ifPresent(size -> dueAges.put(partition, lowest.computeMinAge(size)));
+        long startOffset = requireNonNull(dueOffsets.get(partition));
+        Duration minAge = findMinAge(partition, startOffset, lowest, recordedOffsets);
+        if (minAge != null) {
+          dueAges.put(partition, minAge);
+        }
         if (lowest.isTiered()) {
           tieredPartitions.add(partition);
         }
@@ -207,6 +219,37 @@ final class RetentionCheck {
                       ? startOffset
                       : recordedOffsets.applyAsLong(partition));
             });
+  }
+
+  /** Returns the age below which no record was removed, or null if the next read must ask again. */
+  private @Nullable Duration findMinAge(
+      TopicPartition partition,
+      long startOffset,
+      Retention limits,
+      ToLongFunction<TopicPartition> recordedOffsets) {
+    Long unrecordedNanos = unrecordedNanosByPartition.remove(partition);
+    OptionalLong size = readByteCount(partition);
+    if (size.isEmpty()) {
+      return null;
+    }
+    if (size.getAsLong() >= limits.byteCount()) {
+      return Duration.ZERO;
+    }
+    Start earlier = findStart(partition, startOffset);
+    if (!limits.mayHaveReachedLimit(size.getAsLong())
+        || (earlier != null && earlier.isLossProven())) {
+      return limits.age();
+    }
+    // The size proves nothing, but a broker that has removed the segment knows of it.
+    if (limits.isTiered() || recordedOffsets.applyAsLong(partition) >= startOffset) {
+      return Duration.ZERO;
+    }
+    long sinceNanos = unrecordedNanos == null ? System.nanoTime() : unrecordedNanos;
+    if (System.nanoTime() - sinceNanos > RECORD_TIMEOUT_NANOS) {
+      return limits.age();
+    }
+    unrecordedNanosByPartition.put(partition, sinceNanos);
+    return null;
   }
 
   /** Returns empty if the broker is changing the files; the next read asks again. */

@@ -6,6 +6,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.NavigableSet;
@@ -29,11 +30,24 @@ public record SegmentFiles(Path directory) {
   }
 
   private static final int OFFSET_DIGIT_COUNT = 20;
+  private static final String ABORT_INDEX_SUFFIX = ".txnindex";
   private static final Pattern SEGMENT_NAME = Pattern.compile("00\\d{18}\\.log");
 
   public Path getFile(long baseOffset) {
-    String digits = Long.toString(baseOffset);
-    return directory.resolve("0".repeat(OFFSET_DIGIT_COUNT - digits.length()) + digits + ".log");
+    return resolveFile(baseOffset, ".log");
+  }
+
+  public Path getAbortIndex(long baseOffset) {
+    return resolveFile(baseOffset, ABORT_INDEX_SUFFIX);
+  }
+
+  boolean hasAbortIndex() throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory, "*" + ABORT_INDEX_SUFFIX)) {
+      return files.iterator().hasNext();
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   public Version readVersion(long baseOffset) throws IOException {
@@ -63,5 +77,10 @@ public record SegmentFiles(Path directory) {
       throw new LogReplacedException(directory + " has no segment");
     }
     return baseOffsets;
+  }
+
+  private Path resolveFile(long baseOffset, String suffix) {
+    String digits = Long.toString(baseOffset);
+    return directory.resolve("0".repeat(OFFSET_DIGIT_COUNT - digits.length()) + digits + suffix);
   }
 }

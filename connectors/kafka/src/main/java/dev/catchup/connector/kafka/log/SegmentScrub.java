@@ -4,9 +4,9 @@ import dev.catchup.connector.support.file.FileScan;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -20,10 +20,10 @@ final class SegmentScrub {
   private final FileScan scan;
   private boolean isAbsent;
 
-  private SegmentScrub(CommittedLog log, SegmentChecksum segment, FileScan.DiskOpener disk) {
+  private SegmentScrub(
+      CommittedLog log, SegmentChecksum segment, Path file, FileScan.DiskOpener disk) {
     this.log = log;
     this.segment = segment;
-    Path file = log.getCursor().getFiles().getFile(segment.baseOffset());
     scan =
         new FileScan(
             file,
@@ -36,11 +36,20 @@ final class SegmentScrub {
   /** Bytes that are decoded later are checked against the CRCs of their batches at that time. */
   static List<SegmentScrub> planPass(
       Collection<ReplicaFollower> replicas, FileScan.DiskOpener disk) {
-    return replicas.stream()
-        .flatMap(replica -> Stream.ofNullable(replica.getLog()))
-        .flatMap(
-            log -> log.getChecksums().stream().map(segment -> new SegmentScrub(log, segment, disk)))
-        .toList();
+    List<SegmentScrub> scrubs = new ArrayList<>();
+    for (ReplicaFollower replica : replicas) {
+      CommittedLog log = replica.getLog();
+      if (log != null) {
+        SegmentFiles files = log.getCursor().getFiles();
+        for (SegmentChecksum range : log.getChecksums()) {
+          scrubs.add(new SegmentScrub(log, range, files.getFile(range.baseOffset()), disk));
+        }
+        for (SegmentChecksum range : log.getIndexChecksums()) {
+          scrubs.add(new SegmentScrub(log, range, files.getAbortIndex(range.baseOffset()), disk));
+        }
+      }
+    }
+    return scrubs;
   }
 
   long getByteCount() {

@@ -63,6 +63,10 @@ final class StoredBatch {
     return bytes.remaining() < HEADER_SIZE ? null : correctBatch(bytes, otherReplicas);
   }
 
+  long getBaseOffset() {
+    return batch.baseOffset();
+  }
+
   long getNextOffset() {
     return batch.nextOffset();
   }

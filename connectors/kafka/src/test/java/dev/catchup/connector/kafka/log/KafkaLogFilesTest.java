@@ -1,6 +1,8 @@
 package dev.catchup.connector.kafka.log;
 
+import static dev.catchup.connector.kafka.LogDirectory.createMarker;
 import static dev.catchup.connector.kafka.LogDirectory.createRecord;
+import static dev.catchup.connector.kafka.LogDirectory.createTransaction;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,7 +39,6 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterEach;
@@ -139,6 +140,7 @@ class KafkaLogFilesTest {
         createTransaction(4, 1, "c"),
         createMarker(5, 2, ControlRecordType.COMMIT),
         createMarker(6, 1, ControlRecordType.COMMIT));
+    logs.appendAbort(0, 3, 1, 0, 3, 1);
     for (int checkpointCount = 0; checkpointCount < 2; checkpointCount++) {
       logs.setHighWatermark(0, 5);
       assertState(0);
@@ -476,15 +478,5 @@ class KafkaLogFilesTest {
         offset,
         Compression.NONE,
         Stream.of(keys).map(key -> createRecord(key, key)).toArray(SimpleRecord[]::new));
-  }
-
-  private static MemoryRecords createTransaction(long offset, long producerId, String key) {
-    return MemoryRecords.withTransactionalRecords(
-        offset, Compression.NONE, producerId, (short) 0, 0, 0, createRecord(key, key));
-  }
-
-  private static MemoryRecords createMarker(long offset, long producerId, ControlRecordType type) {
-    return MemoryRecords.withEndTransactionMarker(
-        offset, 0, 0, producerId, (short) 0, new EndTransactionMarker(type, 0));
   }
 }

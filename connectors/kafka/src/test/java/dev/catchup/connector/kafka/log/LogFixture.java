@@ -217,6 +217,9 @@ final class LogFixture implements CopyFixture {
     removeUncommittedTail(shard);
     replica.batches().put(batch.firstBatch().baseOffset(), batch);
     logs.appendBatches(shard, replica.baseOffsets().last(), batch);
+    if (batch.firstBatch().isControlBatch()) {
+      writeAbortIndex(shard, replica.baseOffsets().last());
+    }
     logs.setHighWatermark(shard, replica.getNextOffset());
   }
 
@@ -241,6 +244,7 @@ final class LogFixture implements CopyFixture {
     replicas[shard] = replica;
     for (long baseOffset : replica.baseOffsets()) {
       logs.appendBatches(shard, baseOffset, listBatches(shard, baseOffset));
+      writeAbortIndex(shard, baseOffset);
     }
     logs.setHighWatermark(shard, replica.getNextOffset());
   }
@@ -251,6 +255,17 @@ final class LogFixture implements CopyFixture {
         directory.resolve("segment.deleted"),
         StandardCopyOption.REPLACE_EXISTING);
     logs.appendBatches(shard, baseOffset, listBatches(shard, baseOffset));
+    writeAbortIndex(shard, baseOffset);
+  }
+
+  private void writeAbortIndex(int shard, long baseOffset) throws IOException {
+    Files.deleteIfExists(logs.getAbortIndex(shard, baseOffset));
+    for (MemoryRecords batch : listBatches(shard, baseOffset)) {
+      long offset = batch.firstBatch().baseOffset();
+      if (batch.firstBatch().isControlBatch()) {
+        logs.appendAbort(shard, baseOffset, 1, offset - 1, offset, offset + 1);
+      }
+    }
   }
 
   private MemoryRecords[] listBatches(int shard, long baseOffset) {

@@ -61,7 +61,7 @@ class ReplicaFollowerTest {
     ByteArrayDataOutput checkpoint = ByteStreams.newDataOutput();
     replica.writeCheckpoint(checkpoint);
     replica = createFollower();
-    replica.readCheckpoint(ByteStreams.newDataInput(checkpoint.toByteArray()));
+    replica.readCheckpoint(ByteStreams.newDataInput(checkpoint.toByteArray()), true);
     assertThat(replica.needsLongRead()).isTrue();
 
     readChanges(1);
