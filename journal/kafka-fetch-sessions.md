@@ -36,6 +36,7 @@ The absent partition adds to the broker's count of errors. The alternative, a de
 
 ## The lease
 
+[A proof](kafka-leader-proof.md) has replaced it.
 A broker that has lost its controller answers as the leader, so each was sent a `DescribeQuorum` per second: agents times brokers requests, all at one controller.
 Each answer already lists when every broker last fetched from the controller. One answer now extends all valid leases, and a broker is asked itself only when nothing has extended its lease for a second.
 Without `Describe` on the cluster the answer is a denial, which extends only the lease of the broker that forwarded it, as before.

@@ -1,9 +1,9 @@
-# L21: A Kafka replica that loses its first segment gets no finding if its topic is both compacted and limited by `retention.bytes`
+# L21: A Kafka replica that loses its first segment gets no finding under `retention.bytes` or tiered storage
 
 - IDs: L21
 - Severity: A
-- Status: open, partly fixed
-- Test: RetentionLimitTest; expected to fail: RetentionLimitTest.findsLostSegmentOfCompactedLogBelowItsSizeLimit
+- Status: fixed
+- Test: RetentionLimitTest
 
 Listed by a model-run review of 04327ffc.
 
@@ -17,5 +17,8 @@ the local limits apply, and whatever the leader states as uploaded is excused: i
 
 **Cost.** For each new start of a replica, the sizes of its segment files, and for a tiered one a further `ListOffsets`.
 
-**What remains.** In a topic that is compacted too, the cleaner may have shrunk the log after a removal, so a small log proves nothing. Brokers before 3.9 do not state the last uploaded offset.
-A replica at its size limit that loses a segment early is judged once the remainder is below 90% of the limit, and otherwise looks like retention.
+**Compacted topics.** The cleaner may have shrunk the log after a removal, so a small log proves nothing, and neither does one in the last tenth of its limit. But a broker that removes a segment records the new start in
+`leader-epoch-checkpoint`. If that record stays below the files for 5 s, only `retention.ms` can excuse the segment, until the replica really reaches its limit. The replica is `UNKNOWN` for those seconds.
+
+**No fix is possible** if the broker has restarted before the agent saw the loss, since it then records the start as after a removal ([L33](L33.md)); nor under tiered storage before Kafka 3.9, which does not state the last uploaded offset.
+`UNKNOWN` would last for good in every such topic that retention has trimmed.

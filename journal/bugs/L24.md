@@ -1,17 +1,15 @@
-# L24: A deposed Kafka leader's head can count as current for some seconds
+# L24: After a reassignment that a Kafka partition's leader and all its former replicas have missed, the old head counts as current until the agent asks another broker
 
 - IDs: L24
 - Severity: A
-- Status: open
-- Test: none yet
+- Status: open, partly fixed
+- Test: StalledMetadataTest.statesNoHeadOfFormerLeader, LeaderProofTest, MetadataProgressTest; no expected failure, since the rest depends on timing
 
 Listed by a model-run review of 04327ffc.
 
-- **Trigger:** Kafka's controllers have a shorter session than the brokers; or all replicas are cut off during an unclean election
-- **What happens:** A deposed leader's head counts as current, for up to 6 s in the first case
-- **Promise:** P3
-- **State:** Documented (10f4afd0); the second case only in the journal
-- **Evidence:** `journal/store-stalls.md`
+**Cause.** A head counted under a lease of up to 6 s (P3). A deposed leader's head was believed if the controllers had a shorter session than the brokers, if a reassignment came within the lease after its metadata had stalled,
+if it applied an election late, or if the principal lacked `Describe` on the cluster.
 
-After the fix of [record-r8-3](record-r8-3.md), two more triggers belong here: a reassignment within 6 s after the leader's metadata has stalled, and any such stall if the principal lacks
-`Describe` on the cluster, which hides the fetch ages. Confirming every head with the other replicas would end all of them, at one more request per replica and fetch.
+**Fix.** The lease is gone. Each head is [dated by a proof](../kafka-leader-proof.md) from the other replicas, or from the controller. That entry has the cost. The test failed first, with a reachable and with a stopped successor.
+
+**What remains.** All replicas that the reader knows miss the election together, which looks like an outage of the controllers. And without `Describe` on the cluster, a leader that lags steadily while its successor is unreachable.

@@ -3,7 +3,7 @@
 - IDs: assumptions-5
 - Severity: A
 - Status: fixed
-- Test: ControllerLeaseTest.endsBeforeSessionOfBroker, UnresponsiveBrokerTest.leavesLeaderThatHasLostController
+- Test: StalledMetadataTest.statesNoHeadOfFormerLeader, UnresponsiveBrokerTest.leavesLeaderThatHasLostController
 
 A model-run review found it, by reading. **Cause.** The lease was always 6 s, which needs a `broker.session.timeout.ms` near its default.
 
@@ -13,3 +13,5 @@ It checks the contact six times in a lease. An option for the duration was rejec
 **Limit.** The controllers' value counts, and a client can read only the broker's, with `DescribeConfigs` on the cluster. The manual says so.
 
 The test of a deposed leader raced two timers of 6 s, and slept 2 s to separate them. Its broker now states a session of 2 s, so it does not sleep.
+
+The lease has since been replaced by [a proof](../kafka-leader-proof.md).

@@ -18,3 +18,5 @@ Found by a model-run test of 0cac0bed.
 the other replicas must confirm each head. It costs no request. A move of the leader within the lease's last 6 s, and a principal without `Describe` on the cluster, remain under [L24](L24.md).
 
 **Wrong guess.** The first test passed without the fix: a broker learns the controller's advertised address from its first fetch, and so bypassed the test cluster's proxy. That address now has a proxy too.
+
+The lease has since been replaced by [a proof](../kafka-leader-proof.md).

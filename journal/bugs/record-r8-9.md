@@ -3,7 +3,7 @@
 - IDs: record-r8-9
 - Severity: A
 - Status: fixed
-- Test: ControllerLeaseTest.letsBrokerApplyElectionsAfterLackOfChecks
+- Test: MetadataProgressTest, StalledMetadataTest.statesNoHeadOfFormerLeader
 - Cases: none
 
 Found by a model-run test of 0cac0bed.
@@ -22,3 +22,5 @@ confirm each head meanwhile. That is a margin, not a proof: no request shows a c
 
 **Cost.** One fetch from each other replica for each read in the first 2 s of a reader. While a replica is down, the first head after a lapse is 2 s later. A reader that has met such a replica waits
 for the lease to begin; otherwise one whose reads are further apart than a lease would never get a head.
+
+The lease has since been replaced by [a proof](../kafka-leader-proof.md).

@@ -3,6 +3,6 @@
 - IDs: zone-r6-1
 - Severity: C
 - Status: fixed
-- Test: `CheckBackoffTest`, `ControllerLeaseTest.recoversFromFailedCheckByContactFromAnotherCheck`; `zone-loss-fleet.yaml` on separate machines
+- Test: `CheckBackoffTest`, `StalledMetadataTest.sendsControllerNothingWhileAllReplicasAnswer`; `zone-loss-fleet.yaml` on separate machines
 
 Found by a model-run `zone-loss-fleet.yaml`. Checks that had timed out stayed in the broker's queue, and each agent repeated its check at once. [`zone-loss.md`](../zone-loss.md) has the figures and the fix.
