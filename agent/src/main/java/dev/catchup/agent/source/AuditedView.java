@@ -25,6 +25,7 @@ import dev.catchup.protocol.v1.CopySnapshotProto;
 import dev.catchup.protocol.v1.RoundRequest;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.source.CurrentRecordLookup;
+import dev.catchup.spi.source.RetainedLogLookup;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +70,9 @@ final class AuditedView implements ViewChecks {
             view.gapTimeout(),
             ttl == null ? null : ttl.clockTolerance(),
             cluster.source().scope() == SourceConfig.Scope.RETAINED,
-            view.maxLag());
+            view.maxLag(),
+            cluster.source().listParts().stream()
+                .allMatch(server -> server.source() instanceof RetainedLogLookup));
     projectionFingerprint = view.projection().computeFingerprint(cluster.hashSeed());
     sourcePaths = new SourcePaths(isJoined ? Projection.WHOLE_DOCUMENT : view.projection());
     source = cluster.source().getServerGroup();

@@ -32,7 +32,7 @@ public final class ShardRounds {
   /** False only if no session waits for a head, so that a head need not visit them. */
   private boolean mayHaveWaitingRound;
 
-  /** False only if no session awaits the {@link CompactionLookup}. */
+  /** False only if no session awaits the {@link CompactionLookup} or the {@link ReplayLookup}. */
   private boolean mayHavePendingLookups;
 
   /** Whether no session has begun an evaluation since the last change. */

@@ -114,6 +114,8 @@ final class SourceReplica implements AutoCloseable {
   private final SpareCapacity spareCapacity;
   private final ProjectionBuilder builder;
   private final HistoryTrimmer trimmer;
+  private final ReplayLookup replayLookup =
+      new ReplayLookup(shards.values(), this::getSource, this::getLayout);
   private final DeleteSweeper sweeper;
   private volatile AuditConfig audit;
   private volatile ProjectionLayout layout;
@@ -251,6 +253,7 @@ final class SourceReplica implements AutoCloseable {
     checkpoints.start();
     builder.start();
     trimmer.start();
+    replayLookup.start();
     sweeper.start();
   }
 
@@ -345,6 +348,7 @@ final class SourceReplica implements AutoCloseable {
   public void close() {
     derivedShards.close();
     sweeper.close();
+    replayLookup.close();
     trimmer.close();
     builder.close();
     followers.close();

@@ -7,7 +7,6 @@ import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.explain.KeyInspection;
 import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.gap.SharedLimit;
-import dev.catchup.core.gap.WatermarkHistory;
 import dev.catchup.core.inference.WatermarkInference;
 import dev.catchup.core.join.JoinedRows;
 import dev.catchup.core.report.Problem;
@@ -26,7 +25,6 @@ import dev.catchup.core.round.TableRequest;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,9 +41,6 @@ public final class AuditSession {
   /** The heap that one incorrect key occupies, with its deviation and its last state. */
   private static final long BYTES_PER_KEY = 400;
 
-  /** Added to {@code gap_timeout}, so that a gap is confirmed before its versions are dropped. */
-  private static final Duration HISTORY_MARGIN = Duration.ofSeconds(15);
-
   private final SourceShard source;
   private ViewPolicy policy;
   private final SharedLimit.Share keyShare;
@@ -54,8 +49,8 @@ public final class AuditSession {
   private final LogAnchors anchors;
   private final ExpiryRule expiry;
 
-  private final LogChecks logChecks = new LogChecks();
-  private final WatermarkHistory watermarks = new WatermarkHistory();
+  private final LogChecks logChecks;
+  private final RequiredHistory requiredHistory;
   private Map<KeyId, SentState> sentStates = new HashMap<>();
   private @Nullable WatermarkInference inference;
   private @Nullable CoincidenceLimit coincidences;
@@ -64,7 +59,6 @@ public final class AuditSession {
   private @Nullable OpenRound round;
   private @Nullable CellRound cellRound;
   private long sequence;
-  private long lastWatermark = Positions.BEFORE_FIRST;
   private long lastVerifiedPosition = Positions.NONE;
   private long differingCount;
   private boolean hasMatched;
@@ -81,7 +75,8 @@ public final class AuditSession {
     keyShare = keyLimit.new Share();
     deviationLimit = new DeviationLimit(keyShare);
     expiry = new ExpiryRule(policy.ttlClockTolerance());
-
+    logChecks = new LogChecks(expiry);
+    requiredHistory = new RequiredHistory(source);
     progressMeter = new ProgressMeter(source);
     anchors = new LogAnchors(source, policy.projection());
   }
@@ -102,29 +97,24 @@ public final class AuditSession {
         return false;
       }
       policy = newPolicy;
-
       isSettled = false;
     }
     return true;
   }
 
-  /**
-   * Returns the position above which this copy needs the history. It trails the watermark, below
-   * which a slow worker may still write.
-   */
+  /** See {@link RequiredHistory#getPosition}. */
   public long getRequiredPosition() {
-    return Math.min(
-        lastWatermark, Math.max(watermarks.getSettledPosition(), source.getHistoryFloor()));
+    return requiredHistory.getPosition();
   }
 
   /** Continues from an earlier session's {@link #getRequiredPosition}, before the first round. */
   public void restoreRequiredPosition(long position) {
-    watermarks.resetTo(position);
+    requiredHistory.restorePosition(position);
   }
 
   /** Returns NONE unless the last round had a stored watermark. */
   public long getStoredWatermark() {
-    return start == null || inference != null ? Positions.NONE : lastWatermark;
+    return start == null || inference != null ? Positions.NONE : requiredHistory.getLastWatermark();
   }
 
   public LogChecks getLogChecks() {
@@ -259,7 +249,8 @@ public final class AuditSession {
 
   /** States that the copy was unchanged at {@code nowNanos}, without a round. */
   public void renewWatermark(long nowNanos) {
-    recordWatermark(lastWatermark, nowNanos);
+    requiredHistory.recordWatermark(
+        requiredHistory.getLastWatermark(), nowNanos, policy.gapTimeout());
   }
 
   private RoundTask createTask() {
@@ -308,7 +299,8 @@ public final class AuditSession {
 
   private boolean canRenew(Snapshot snapshot, RoundContext context) {
     return snapshot.isRepeated()
-        && (inference != null || Math.min(snapshot.watermark(), context.head()) == lastWatermark)
+        && (inference != null
+            || Math.min(snapshot.watermark(), context.head()) == requiredHistory.getLastWatermark())
         && snapshot.sequence() == sequence + 1
         && context.transaction() == null;
   }
@@ -382,14 +374,6 @@ public final class AuditSession {
         });
   }
 
-  private void recordWatermark(long watermark, long nowNanos) {
-    if (watermarks.getSettledPosition() == Positions.NONE) {
-      watermarks.resetTo(watermark);
-    }
-    watermarks.recordWatermark(watermark, nowNanos, policy.gapTimeout().plus(HISTORY_MARGIN));
-    lastWatermark = watermark;
-  }
-
   private long getKeyLimit(Snapshot snapshot) {
     return Math.min(keyShare.getAllowance(), snapshot.request().keyLimit());
   }
@@ -397,7 +381,8 @@ public final class AuditSession {
   /** Ends a round; {@code isAtKeyLimit} if narrowing has stopped for lack of capacity. */
   private void evaluateRound(
       RoundTask task, OpenRound current, boolean isProven, boolean isAtKeyLimit) {
-    KeyEvaluator evaluator = current.createEvaluator(source, policy, expiry, inference == null);
+    KeyEvaluator evaluator =
+        current.createEvaluator(source, policy, expiry, inference == null, requiredHistory.isCut());
     current.model().getDeviations().activatePendingKeys(task, evaluator.getMaxThreshold());
     JoinedRows rows = current.context().joinedRows();
     if (rows != null && cellRound == null) {
@@ -450,7 +435,7 @@ public final class AuditSession {
     differingCount = reporter.getDifferingCount();
     long recordCount = current.snapshot().root().count();
     hasMatched |= reporter.hasMatch(recordCount, current.narrowing().getAgreedCount());
-    recordWatermark(watermark, context.arrivalNanos());
+    requiredHistory.recordWatermark(watermark, context.arrivalNanos(), policy.gapTimeout());
     keyShare.setUsedCount(Math.max(differingCount, getDeviationCount()));
     exactModelHead = reporter.isModelExact() ? context.head() : Positions.NONE;
     ProblemFinder problems = new ProblemFinder(source, policy, evaluated.getScope());

@@ -87,6 +87,12 @@ final class Deviation {
   /** Whether an answer has shown that it did. */
   boolean isRemovedFromLog;
 
+  /** The latest question whether the retained log has content that no known version explains. */
+  ReplaySearch.@Nullable Check replayCheck;
+
+  /** The last {@code validUntil} of an earlier content that had one, or {@link Positions#NONE}. */
+  long replacedValidUntil = Positions.NONE;
+
   /** The {@code logCheck} of replaced content, until the search for the new content ends. */
   private LogChecks.@Nullable Check previousLogCheck;
 
@@ -159,6 +165,11 @@ final class Deviation {
   void setHeldVersion(long position, long fingerprint) {
     stableState = null;
     if (fingerprint != heldFingerprint) {
+      replacedValidUntil =
+          validUntil == Positions.NONE
+              ? replacedValidUntil
+              : Math.min(validUntil, cursorVersion.position());
+      replayCheck = validUntil == Positions.NONE ? replayCheck : null;
       validUntil = Positions.NONE;
       searchedThrough = Positions.NONE;
       undecodableUntil = Positions.NONE;

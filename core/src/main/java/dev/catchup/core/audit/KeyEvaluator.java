@@ -30,6 +30,7 @@ import java.util.Optional;
  *     present stored watermark
  * @param cursor of the model that the keys come from; at least {@code watermark}
  * @param isWatermarkExact the copy has applied no later entry, so no later version explains a key
+ * @param isHistoryCut see {@link RequiredHistory#isCut}
  */
 record KeyEvaluator(
     SourceShard source,
@@ -40,7 +41,9 @@ record KeyEvaluator(
     long heldPosition,
     long minThreshold,
     long cursor,
-    boolean isWatermarkExact) {
+    boolean isWatermarkExact,
+    boolean isWatermarkStored,
+    boolean isHistoryCut) {
   /** Bounds the search for the entry before a gap, over entries that cannot be gaps. */
   private static final int MAX_IRRELEVANT_ENTRY_COUNT = 1 << 16;
 
@@ -187,6 +190,7 @@ record KeyEvaluator(
     return state.type() == KeyState.Type.INCORRECT
         && (join == null || (join.isJudged() && join.unexplainedPosition() <= watermark))
         && !state.hasTrait(Trait.LATER_WRITE)
+        && !state.hasTrait(Trait.LOG_UNSEARCHED)
         && !expiry.hasTtl()
         && key.heldPosition <= watermark
         && source.getHistoryFloor() <= watermark;

@@ -65,6 +65,7 @@ final class KeyReporter {
   private final CopyModel model;
   private final KeyEvaluator evaluator;
   private final LogChecks logChecks;
+  private final DroppedVersions droppedVersions;
   private final Map<KeyId, SentState> sentStates;
   private final TableRequest request;
   private final Set<KeyId> lastSampledKeys = new HashSet<>();
@@ -105,6 +106,7 @@ final class KeyReporter {
     this.model = model;
     this.evaluator = evaluator;
     this.logChecks = logChecks;
+    droppedVersions = new DroppedVersions(evaluator, logChecks.getReplaySearch());
     this.sentStates = sentStates;
     this.request = request;
     request.sampledRecords().forEach(record -> lastSampledKeys.add(record.key()));
@@ -115,6 +117,7 @@ final class KeyReporter {
   }
 
   void evaluateKeys(RoundTask task) {
+    droppedVersions.beginRound();
     // The keys that this round offloads are counted as deviations.
     offloadedRecordCount = model.getOffloadedRecordCount();
     DeviationTable deviations = model.getDeviations();
@@ -352,7 +355,8 @@ final class KeyReporter {
   }
 
   private KeyState evaluateKey(Deviation key, boolean wasRemoved, boolean isKnown) {
-    KeyState state = evaluator.evaluateKey(key, wasRemoved);
+    KeyState state =
+        droppedVersions.reviseState(key, evaluator.evaluateKey(key, wasRemoved), isKnown);
     if (state.type() == KeyState.Type.INCORRECT
         && state.isAbsent()
         && model.getListedPosition() != Positions.MAX

@@ -31,8 +31,20 @@ public final class LogChecks {
   /** In the log's order, so that one read of the log answers many. */
   private final SortedMap<Long, Check> pendingChecks = new TreeMap<>();
 
+  private final ReplaySearch replaySearch;
+
+  LogChecks(ExpiryRule expiry) {
+    replaySearch = new ReplaySearch(expiry);
+  }
+
+  /** Returns the other question to the log: whether it has the content that the copy holds. */
+  public ReplaySearch getReplaySearch() {
+    return replaySearch;
+  }
+
+  /** Returns whether either question awaits a read of the log. */
   public boolean hasPendingPositions() {
-    return !pendingChecks.isEmpty();
+    return !pendingChecks.isEmpty() || replaySearch.needsRead();
   }
 
   /** Returns the lowest positions that await a lookup, ascending. */

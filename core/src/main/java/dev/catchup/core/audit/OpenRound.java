@@ -38,7 +38,11 @@ record OpenRound(
   }
 
   KeyEvaluator createEvaluator(
-      SourceShard source, ViewPolicy policy, ExpiryRule expiry, boolean isWatermarkStored) {
+      SourceShard source,
+      ViewPolicy policy,
+      ExpiryRule expiry,
+      boolean isWatermarkStored,
+      boolean isHistoryCut) {
     return new KeyEvaluator(
         source,
         policy,
@@ -48,7 +52,9 @@ record OpenRound(
         heldPosition,
         findMinThreshold(source, isWatermarkStored),
         model.getCursor(),
-        isWatermarkExact(source));
+        isWatermarkExact(source),
+        isWatermarkStored,
+        isHistoryCut);
   }
 
   /** The entries of a snapshot have its position, which the copy may be below. */

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     have dropped since
  * @param isUnmatched no record of the view had matched at that read
  * @param groupId {@link GapGroup#NO_ID} until the gap is confirmed
+ * @param progressAgeNanos the age at which the key may last have moved forward unobserved, or 0.
+ *     The timeout counts from there
  */
 record Gap(
     Stage stage,
@@ -30,7 +32,8 @@ record Gap(
     boolean isOlderVersion,
     boolean isUnmatched,
     long ageNanos,
-    long groupId) {
+    long groupId,
+    long progressAgeNanos) {
   /** How far a gap is from being a finding. The order is part of the stored format. */
   enum Stage {
     /** Compaction may still turn out to excuse it. */
@@ -60,6 +63,32 @@ record Gap(
 
   /** Of an adopted key that this table has not read yet. No stored record has it. */
   static final long UNKNOWN_FINGERPRINT = Fingerprints.UNDECODABLE;
+
+  /** Creates a gap whose timeout counts from its start. */
+  Gap(
+      Stage stage,
+      Target target,
+      long validUntil,
+      long peakValidUntil,
+      long fingerprint,
+      long heldPosition,
+      boolean isOlderVersion,
+      boolean isUnmatched,
+      long ageNanos,
+      long groupId) {
+    this(
+        stage,
+        target,
+        validUntil,
+        peakValidUntil,
+        fingerprint,
+        heldPosition,
+        isOlderVersion,
+        isUnmatched,
+        ageNanos,
+        groupId,
+        0);
+  }
 
   GapKind kind() {
     return target.kind();
@@ -102,7 +131,8 @@ record Gap(
         isOlderVersion,
         isUnmatched,
         ageNanos,
-        groupId);
+        groupId,
+        progressAgeNanos);
   }
 
   /**
@@ -135,10 +165,15 @@ record Gap(
         isOlderVersion,
         isUnmatched,
         ageNanos,
-        groupId);
+        groupId,
+        progressAgeNanos);
   }
 
   Gap withAge(long newAgeNanos) {
+    return withAges(newAgeNanos, Math.clamp(newAgeNanos, 0, progressAgeNanos));
+  }
+
+  Gap withAges(long newAgeNanos, long newProgressAgeNanos) {
     return new Gap(
         stage,
         target,
@@ -149,7 +184,8 @@ record Gap(
         isOlderVersion,
         isUnmatched,
         newAgeNanos,
-        groupId);
+        groupId,
+        newProgressAgeNanos);
   }
 
   Gap withGroupId(long newGroupId) {
@@ -163,7 +199,8 @@ record Gap(
         isOlderVersion,
         isUnmatched,
         ageNanos,
-        newGroupId);
+        newGroupId,
+        progressAgeNanos);
   }
 
   Gap withPosition(long newPosition, long newValidUntil) {
@@ -189,6 +226,7 @@ record Gap(
         isOlderVersion,
         isUnmatched,
         ageNanos,
-        groupId);
+        groupId,
+        progressAgeNanos);
   }
 }

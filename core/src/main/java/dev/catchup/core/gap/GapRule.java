@@ -4,9 +4,13 @@ import static dev.catchup.core.round.KeyState.Trait.ASSUMED;
 import static dev.catchup.core.round.KeyState.Trait.AT_REST;
 import static dev.catchup.core.round.KeyState.Trait.INEXACT_POSITION;
 import static dev.catchup.core.round.KeyState.Trait.LATER_WRITE;
+import static dev.catchup.core.round.KeyState.Trait.LOG_REFUTED;
 import static dev.catchup.core.round.KeyState.Trait.LOG_REMOVED;
 import static dev.catchup.core.round.KeyState.Trait.LOG_UNCHECKED;
+import static dev.catchup.core.round.KeyState.Trait.LOG_UNSEARCHED;
 import static dev.catchup.core.round.KeyState.Trait.OLDER_VERSION;
+import static dev.catchup.core.round.KeyState.Trait.SHORT_HISTORY;
+import static dev.catchup.core.round.KeyState.Trait.UNKNOWN_VERSION;
 import static dev.catchup.core.round.KeyState.Trait.UNWRITTEN;
 
 import dev.catchup.core.digest.Fingerprints;
@@ -107,6 +111,7 @@ record GapRule(
     // A stored position below that of a known entry dates content that the history has just lost.
     boolean isDatedVersion =
         mayBeHiddenVersion(gap, state)
+            && !state.hasTrait(SHORT_HISTORY)
             && state.hasTrait(OLDER_VERSION)
             && !state.hasTrait(INEXACT_POSITION);
     return hasNewerVersion(gap, state, facts)
@@ -188,7 +193,12 @@ record GapRule(
       // The applier may have stopped between the delete and the insert of that update.
       stepNanos = Math.max(0, Math.min(stepNanos, getMaxUnreadAgeNanos() - gap.ageNanos()));
     }
-    if (mayHaveMovedForward(gap, state, facts)) {
+    boolean mayBeNewerVersion = mayHaveMovedForward(gap, state, facts);
+    if (mayBeNewerVersion && (state.hasTrait(SHORT_HISTORY) || isDeferredByHistory(gap))) {
+      Gap aged = updateGap(gap, state, stage, stepNanos);
+      return aged.withAges(aged.ageNanos(), Math.max(0, aged.ageNanos()));
+    }
+    if (mayBeNewerVersion) {
       // A restart of the age would delay damage past its deadline. A key that keeps changing must
       // not time out until its position has settled: see journal/hidden-versions.md.
       long ageNanos =
@@ -197,7 +207,7 @@ record GapRule(
       return updateGap(gap, state, stage, 0)
           .withAge(Math.clamp(ageNanos, 0, getMaxUnreadAgeNanos()));
     }
-    Gap aged = updateGap(gap, state, stage, stepNanos);
+    Gap aged = updateProgressAge(gap, updateGap(gap, state, stage, stepNanos), state);
     if (hasTurnedIntoDamage(gap, aged, state, facts)) {
       return aged.withAge(Math.min(aged.ageNanos(), getMaxUnreadAgeNanos()));
     }
@@ -205,9 +215,53 @@ record GapRule(
     boolean isConfirmed =
         isSecondRead
             && isClaimed(aged, facts)
-            && ((hasTimedOut(aged) && !mayBeResuming(gap, state))
+            && ((isDue(aged) && !mayBeResuming(gap, state) && !awaitsLogSearch(state))
                 || cannotBeInFlight(aged, state, facts));
     return isConfirmed ? aged.withStage(Stage.CONFIRMED) : aged;
+  }
+
+  /**
+   * Unexplained content that follows another entry of its key may be half of a write, with a
+   * correct version before it. The first such changes of a gap delay its timeout. Later ones, and
+   * content that the log refutes, end every delay within one step.
+   */
+  private Gap updateProgressAge(Gap gap, Gap aged, KeyState state) {
+    boolean isNewContent = !gap.hasRecordOf(state) && state.validUntil() == Positions.NONE;
+    long ageNanos = aged.ageNanos();
+    if (isNewContent
+        && ageNanos <= getMaxDelayNanos()
+        && (state.position() > gap.position() || state.hasTrait(LATER_WRITE))) {
+      return aged.withAges(ageNanos, Math.max(0, ageNanos));
+    }
+    return isNewContent || (state.hasTrait(LOG_REFUTED) && isDeferredByHistory(gap))
+        ? aged.withAges(
+            ageNanos, Math.clamp(ageNanos - getMaxUnreadAgeNanos(), 0, gap.progressAgeNanos()))
+        : aged;
+  }
+
+  /** Leaves a third of the slack that P2 has under the default {@code gap_timeout}. */
+  private long getMaxDelayNanos() {
+    return policy.gapTimeout().toNanos() * 2 / 9;
+  }
+
+  private boolean isDeferredByHistory(Gap gap) {
+    return gap.progressAgeNanos() > getMaxDelayNanos() && !isDue(gap);
+  }
+
+  private boolean isDue(Gap gap) {
+    return gap.ageNanos() - gap.progressAgeNanos() >= policy.gapTimeout().toNanos();
+  }
+
+  /** Returns whether a gap would be a finding, but its key may only trail behind a cut history. */
+  boolean mayTrailBehindHistory(Gap gap) {
+    return hasTimedOut(gap) && isDeferredByHistory(gap);
+  }
+
+  /** Returns whether the source's log will probably show that an unclaimed record is a replay. */
+  boolean awaitsLogSearch(KeyState state) {
+    return claim == WatermarkClaim.NONE
+        && state.hasTrait(UNKNOWN_VERSION)
+        && state.hasTrait(LOG_UNSEARCHED);
   }
 
   /**
@@ -278,12 +332,15 @@ record GapRule(
         isKnownVersion(state) || (isSameVersion && gap.isOlderVersion()),
         isUnmatched && (gap.isUnmatched() || !gap.hasGroup()),
         gap.ageNanos() + stepNanos,
-        gap.groupId());
+        gap.groupId(),
+        gap.progressAgeNanos());
   }
 
   /** An old position alone explains no content: after a snapshot, most records have one. */
   private boolean isKnownVersion(KeyState state) {
-    return (claim == WatermarkClaim.NONE && state.hasTrait(KeyState.Trait.UNKNOWN_VERSION))
+    return (claim == WatermarkClaim.NONE
+            && state.hasTrait(UNKNOWN_VERSION)
+            && !awaitsLogSearch(state))
         || (state.hasTrait(OLDER_VERSION) && state.validUntil() != Positions.NONE);
   }
 
@@ -358,6 +415,7 @@ record GapRule(
     return !isUnmatched
         && !state.hasTrait(LATER_WRITE)
         && !mayBeReplay(state, facts)
+        && (claim == WatermarkClaim.CONTIGUOUS || !state.hasTrait(LOG_UNSEARCHED))
         && (claim == WatermarkClaim.CONTIGUOUS
             || (wasVerified(state, facts) && isAtRest(state, facts)));
   }

@@ -52,6 +52,7 @@ final class TableScan {
   private boolean hasChangedRecord;
 
   private long removedEntryPosition = Positions.MAX;
+  private long trailingPosition = Positions.MAX;
   private boolean needsSecondRead;
 
   /** Creates a scan; {@code coverage} includes the round. */
@@ -73,6 +74,9 @@ final class TableScan {
     }
     Gap gap = row.gap();
     hasKeyWithoutGap |= gap == null;
+    if (gap != null && !gap.hasGroup() && rule.mayTrailBehindHistory(gap)) {
+      trailingPosition = Math.min(trailingPosition, gap.position());
+    }
     hasMovingKey |= gap != null && !gap.hasGroup() && rule.isAlwaysMoving(gap);
     hasGapAtAmbiguousWatermark |=
         gap != null
@@ -242,6 +246,13 @@ final class TableScan {
       return new Problem(
           Reason.UNDECODABLE_RECORD,
           "some of the copy's storage is damaged, and may hold records whose deletes are pending");
+    }
+    if (trailingPosition != Positions.MAX) {
+      return new Problem(
+          Reason.HISTORY_UNAVAILABLE,
+          ("the copy lacks the entry at position %d, and may be late or damaged: history_max_size"
+                  + " has cut the source agent's history to less than gap_timeout")
+              .formatted(trailingPosition));
     }
     // The key is not listed if its gap is young, or the source agent is of an older release.
     return rule.stalledPosition() != Positions.NONE && !hasDamage

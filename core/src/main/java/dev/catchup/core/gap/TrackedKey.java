@@ -87,7 +87,7 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
             && earlier.validUntil() == gap.validUntil()
             && earlier.position() <= gap.position()
             && earlier.ageNanos() > gap.ageNanos()
-        ? withGap(gap.withAge(earlier.ageNanos()))
+        ? withGap(gap.withAges(earlier.ageNanos(), earlier.progressAgeNanos()))
         : this;
   }
 
@@ -228,10 +228,11 @@ record TrackedKey(KeyState state, boolean isStateCurrent, @Nullable Gap gap, Key
           ? GapStatus.OVERDUE
           : GapStatus.UNDECIDABLE;
     }
-    if (isEntryRemoved()) {
+    if (isEntryRemoved() || (gap != null && rule.mayTrailBehindHistory(gap))) {
       return GapStatus.UNDECIDABLE;
     }
-    if (gap != null && rule.isAlwaysMoving(gap)) {
+    if (gap != null
+        && (rule.isAlwaysMoving(gap) || (rule.hasTimedOut(gap) && rule.awaitsLogSearch(state)))) {
       return GapStatus.OVERDUE;
     }
     if (gap != null && rule.isClaimed(gap, facts)) {

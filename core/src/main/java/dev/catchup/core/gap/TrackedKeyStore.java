@@ -42,17 +42,19 @@ final class TrackedKeyStore {
   private static final int GAP_PEAK_VALID_UNTIL = 13;
   private static final int SAVED_COLUMN_COUNT = 14;
   private static final int GAP_FIXED_NANOS = 14;
-  private static final int COLUMN_COUNT = 15;
+  private static final int GAP_PROGRESS_AGE = 15;
+  private static final int COLUMN_COUNT = 16;
 
   /** With the key ID, and the empty slots of the hash table. */
   static final long BYTES_PER_ROW = (COLUMN_COUNT + 2L) * Long.BYTES * 4 / 3;
 
-  // The fields of FLAGS: four ordinals of 4 bits, the traits in 16 bits, and single bits.
+  // The fields of FLAGS: four ordinals of 4 bits, the traits in 16 and 4 bits, and single bits.
   private static final int TYPE_SHIFT = 0;
   private static final int KIND_SHIFT = 4;
   private static final int STAGE_SHIFT = 8;
   private static final int GAP_KIND_SHIFT = 12;
   private static final int TRAIT_SHIFT = 16;
+  private static final int HIGH_TRAIT_SHIFT = 44;
   private static final int CONTENT_HASH_SHIFT = Long.SIZE - KeyState.CONTENT_HASH_BIT_COUNT;
   private static final long IS_STATE_CURRENT = 1L << 32;
   private static final long HAS_GAP = 1L << 33;
@@ -65,6 +67,9 @@ final class TrackedKeyStore {
 
   /** Only in a file: a {@link JoinedGap} follows the columns. */
   private static final long IS_JOINED = 1L << 40;
+
+  /** Only in a file: {@code GAP_PROGRESS_AGE} follows the columns, and precedes that. */
+  private static final long HAS_PROGRESS_AGE = 1L << 41;
 
   private static final KeyState.Type[] TYPES = KeyState.Type.values();
   private static final GapKind[] KINDS = GapKind.values();
@@ -216,9 +221,17 @@ final class TrackedKeyStore {
       output.writeLong(table.getKeyHigh(slot));
       output.writeLong(table.getKeyLow(slot));
       JoinedGap joined = joinedColumns == null ? null : joinedColumns.getGap(slot);
-      output.writeLong(table.getColumn(slot, FLAGS) | (joined == null ? 0 : IS_JOINED));
+      long flags = table.getColumn(slot, FLAGS);
+      long progressAgeNanos = (flags & HAS_GAP) == 0 ? 0 : table.getColumn(slot, GAP_PROGRESS_AGE);
+      output.writeLong(
+          flags
+              | (joined == null ? 0 : IS_JOINED)
+              | (progressAgeNanos == 0 ? 0 : HAS_PROGRESS_AGE));
       for (int column = FLAGS + 1; column < SAVED_COLUMN_COUNT; column++) {
         output.writeLong(table.getColumn(slot, column));
+      }
+      if (progressAgeNanos != 0) {
+        output.writeLong(progressAgeNanos);
       }
       if (joined != null) {
         JoinedColumns.writeGap(output, joined);
@@ -235,11 +248,13 @@ final class TrackedKeyStore {
       long flags = input.readLong();
       JoinedColumns joined = (flags & IS_JOINED) == 0 ? null : store.addJoinedColumns();
       long slot = store.table.findOrInsertSlot(swappedKey.high(), swappedKey.low());
-      store.table.setColumn(slot, FLAGS, flags & ~IS_JOINED);
+      store.table.setColumn(slot, FLAGS, flags & ~(IS_JOINED | HAS_PROGRESS_AGE));
       store.table.setColumn(slot, GAP_FIXED_NANOS, 0);
       for (int column = FLAGS + 1; column < SAVED_COLUMN_COUNT; column++) {
         store.table.setColumn(slot, column, input.readLong());
       }
+      store.table.setColumn(
+          slot, GAP_PROGRESS_AGE, (flags & HAS_PROGRESS_AGE) == 0 ? 0 : input.readLong());
       if (joined != null) {
         joined.setColumns(slot, null, JoinedColumns.readGap(input));
       }
@@ -326,7 +341,7 @@ final class TrackedKeyStore {
             KINDS[getOrdinal(flags, KIND_SHIFT)],
             table.getColumn(slot, POSITION),
             table.getColumn(slot, PREVIOUS_POSITION),
-            (int) (flags >>> TRAIT_SHIFT) & 0xffff,
+            ((int) (flags >>> TRAIT_SHIFT) & 0xffff) | getOrdinal(flags, HIGH_TRAIT_SHIFT) << 16,
             (int) (flags >>> CONTENT_HASH_SHIFT),
             joinedColumns == null ? null : joinedColumns.getState(slot));
     KeyFacts facts =
@@ -355,7 +370,8 @@ final class TrackedKeyStore {
         (flags & IS_OLDER_VERSION) != 0,
         (flags & IS_UNMATCHED) != 0,
         table.getColumn(slot, GAP_AGE),
-        table.getColumn(slot, GAP_GROUP_ID));
+        table.getColumn(slot, GAP_GROUP_ID),
+        table.getColumn(slot, GAP_PROGRESS_AGE));
   }
 
   private void writeRow(long slot, TrackedKey row) {
@@ -365,6 +381,7 @@ final class TrackedKeyStore {
         (long) state.type().ordinal() << TYPE_SHIFT
             | (long) state.kind().ordinal() << KIND_SHIFT
             | (state.traitMask() & 0xffffL) << TRAIT_SHIFT
+            | (state.traitMask() >>> 16 & 0xfL) << HIGH_TRAIT_SHIFT
             | (long) state.dueContentHash() << CONTENT_HASH_SHIFT
             | (row.isStateCurrent() ? IS_STATE_CURRENT : 0)
             | (facts.wasWritten() ? WAS_WRITTEN : 0)
@@ -393,6 +410,7 @@ final class TrackedKeyStore {
     table.setColumn(slot, GAP_AGE, gap.ageNanos());
     table.setColumn(slot, GAP_GROUP_ID, gap.groupId());
     table.setColumn(slot, GAP_FIXED_NANOS, gap.target().fixedNanos());
+    table.setColumn(slot, GAP_PROGRESS_AGE, gap.progressAgeNanos());
     return HAS_GAP
         | (gap.isUnmatched() ? IS_UNMATCHED : 0)
         | (long) gap.stage().ordinal() << STAGE_SHIFT

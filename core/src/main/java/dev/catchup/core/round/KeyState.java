@@ -72,11 +72,17 @@ public record KeyState(
     OLDEST_PENDING(2048),
     /** A copy without a watermark held a version of the key, and then removed it. */
     REMOVED(4096),
+    /** The search for the held content in the source's retained log has not ended. */
+    LOG_UNSEARCHED(8192),
     /** The row is absent, and an update above the watermark changes its key. */
     PENDING_KEY_UPDATE(16384),
 
     /** An undecodable version may explain the record, or one that the history has dropped. */
-    UNKNOWN_VERSION(32768);
+    UNKNOWN_VERSION(32768),
+    /** The record may be a recent version, which the history's size limit has dropped. */
+    SHORT_HISTORY(1 << 18),
+    /** The source's retained log shows that the record is no such version. */
+    LOG_REFUTED(1 << 19);
 
     private final int mask;
 
@@ -138,16 +144,20 @@ public record KeyState(
   }
 
   public KeyState addTraits(int addedMask) {
+    return withDescription(kind, traitMask | addedMask);
+  }
+
+  public KeyState removeTrait(Trait trait) {
+    return withDescription(kind, traitMask & ~trait.mask);
+  }
+
+  public KeyState withKind(GapKind newKind) {
+    return withDescription(newKind, traitMask);
+  }
+
+  private KeyState withDescription(GapKind newKind, int newMask) {
     return new KeyState(
-        held,
-        type,
-        validUntil,
-        kind,
-        position,
-        previousPosition,
-        traitMask | addedMask,
-        dueContentHash,
-        join);
+        held, type, validUntil, newKind, position, previousPosition, newMask, dueContentHash, join);
   }
 
   /** See {@link JoinState#omittedMillis}. The state of a view without joins has no such time. */

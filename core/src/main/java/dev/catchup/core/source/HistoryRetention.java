@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Where a shard's history begins. It drops the oldest entries, and the keys that they deleted. */
-final class HistoryRetention {
+public final class HistoryRetention {
   /** Bounds the deleted keys that outlast their entries on a trimmed log. */
   static final int MAX_DELETED_KEY_COUNT = 1 << 19;
 
@@ -37,6 +37,9 @@ final class HistoryRetention {
   /** The end of the last hole that this process met; not saved. */
   private long holeEndPosition = Positions.NONE;
 
+  /** The floor when the size limit last dropped entries; not saved. */
+  private long cutPosition = Positions.NONE;
+
   /** If the index has deleted keys whose entries were dropped: the latest of their commit times. */
   private @Nullable Long retainedDeleteNanos;
 
@@ -59,6 +62,11 @@ final class HistoryRetention {
     return floor == holeEndPosition;
   }
 
+  /** Returns whether the size limit has set the floor, above {@code position}. */
+  public boolean isCutAbove(long position) {
+    return floor == cutPosition && floor > position && !startsAfterHole();
+  }
+
   /** Returns the floor of the history that starts at a retained entry, or at the end. */
   long getFloorBefore(long entryIndex) {
     return entryIndex > history.getFirstIndex()
@@ -76,6 +84,7 @@ final class HistoryRetention {
   void reserveEntry() {
     while (!history.reserveEntry()) {
       dropHistoryBefore(history.getOldestChunkEnd());
+      cutPosition = floor;
     }
   }
 

@@ -409,7 +409,7 @@ public final class SourceShard {
     return reasons;
   }
 
-  HistoryRetention getRetention() {
+  public HistoryRetention getRetention() {
     return retention;
   }
 

@@ -35,8 +35,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /** One source shard and one copy, connected by direct calls under a virtual clock. */
@@ -57,6 +59,12 @@ final class AuditFixture {
   /** The positions that compaction has removed from a replica of the log. */
   final Set<Long> removedPositions = new HashSet<>();
 
+  /** The entries that a {@link ReplaySearch} can read, by position. */
+  final NavigableMap<Long, List<ReplaySearch.Version>> retainedLog = new TreeMap<>();
+
+  long trimmedThrough = Positions.BEFORE_FIRST;
+  int pageCountPerRound = 4;
+  int readPageCount;
   long head = Positions.BEFORE_FIRST;
   long nowNanos = Long.MAX_VALUE - Duration.ofSeconds(20).toNanos(); // The clock overflows.
   long wallMillis;
@@ -91,6 +99,11 @@ final class AuditFixture {
     replaceSource(HISTORY_ID, firstPosition);
   }
 
+  /** Creates a copy of a source whose retained log can be searched. */
+  static AuditFixture createWithRetainedLog() {
+    return new AuditFixture(new ViewPolicy(0, GAP_TIMEOUT).withLogSearch(true), false, 1L << 30, 0);
+  }
+
   /** Makes the inferred watermark a claim, as {@code watermark: inferred} does. */
   void claimInference() {
     gapPolicy = new GapPolicy(false, true, GAP_TIMEOUT, Duration.ofSeconds(1));
@@ -100,6 +113,15 @@ final class AuditFixture {
   void replaceSource(String historyId, long firstPosition) {
     source = new SourceShard(historyId, firstPosition, 1, createPool());
     session = createSession();
+  }
+
+  /**
+   * Cuts the history to between 16 and 32 entries from now on, as {@code history_max_size} does.
+   */
+  void limitHistory() {
+    source.changeProjections(
+        source.getProjectionIds(),
+        new ChunkPool(Optional::empty, ChangeHistory.computeChunkByteCount(1, 16)));
   }
 
   static ChunkPool createPool() {
@@ -131,6 +153,14 @@ final class AuditFixture {
     long[] fingerprints = fingerprint == null ? null : new long[] {fingerprint};
     source.appendEntry(position, hashKey(encodeKey(key)), encodeKey(key), fingerprints, nowNanos);
     head = position;
+    if (policy.isLogSearchable()) {
+      retainedLog
+          .computeIfAbsent(position, _ -> new ArrayList<>())
+          .add(
+              new ReplaySearch.Version(
+                  hashKey(encodeKey(key)),
+                  fingerprint == null ? Fingerprints.ABSENT : fingerprint));
+    }
   }
 
   /** Commits a write at the next position, and applies it. */
@@ -203,7 +233,27 @@ final class AuditFixture {
     long[] positions = checks.listPendingPositions(256);
     checks.recordLookup(
         positions, LongStream.of(positions).filter(removedPositions::contains).toArray());
+    for (int count = 0; count < pageCountPerRound; count++) {
+      checks.getReplaySearch().planRead().ifPresent(this::readPage);
+    }
     return result;
+  }
+
+  private void readPage(ReplaySearch.Read read) {
+    readPageCount++;
+    long firstPosition = Math.max(read.fromPosition(), trimmedThrough + 1);
+    long lastPosition = Math.min(read.toPosition(), firstPosition + LogScan.STEP - 1);
+    session
+        .getLogChecks()
+        .getReplaySearch()
+        .recordRead(
+            read,
+            lastPosition,
+            firstPosition == read.fromPosition(),
+            retainedLog.tailMap(firstPosition, true).entrySet().stream()
+                .takeWhile(entry -> entry.getKey() <= lastPosition)
+                .flatMap(entry -> entry.getValue().stream())
+                .toList());
   }
 
   Snapshot takeSnapshot() {

@@ -32,6 +32,9 @@ final class Simulation {
   /** The seeds from this one on also slow source agents down. */
   static final long FIRST_SLOW_AGENT_SEED = 500_000_000;
 
+  /** Those from this one on instead replay a log into a copy without a watermark. */
+  static final long FIRST_REPLAY_SEED = 900_000_000;
+
   /** The seeds from this one on run a {@link JoinSimulation}. */
   static final long FIRST_JOIN_SEED = 1_000_000_000;
 
@@ -45,14 +48,22 @@ final class Simulation {
 
   private final SplittableRandom random;
   private final boolean hasSlowAgents;
+  private final boolean hasReplays;
   private final Scheduler scheduler;
   private final World world;
 
   private Simulation(long seed, Scheduler scheduler) {
     this.scheduler = scheduler;
     random = new SplittableRandom(seed);
-    hasSlowAgents = seed >= FIRST_SLOW_AGENT_SEED;
-    world = new World(scheduler, random, Parameters.drawParameters(random));
+    hasReplays = seed >= FIRST_REPLAY_SEED;
+    hasSlowAgents = seed >= FIRST_SLOW_AGENT_SEED && !hasReplays;
+    Parameters parameters = Parameters.drawParameters(random);
+    if (hasReplays) {
+      parameters.sourceKind = Parameters.SourceKind.LOG;
+      parameters.hasShortHistory = true;
+      parameters.watermarkKind = Parameters.WatermarkKind.NONE;
+    }
+    world = new World(scheduler, random, parameters);
   }
 
   /**
@@ -113,6 +124,11 @@ final class Simulation {
     scheduleFaults(random.nextInt(1 << random.nextInt(1, 5)), world.nodeFaults::injectFault);
     if (hasSlowAgents) {
       world.cluster.sourceAgents.forEach(this::scheduleSlowPeriod);
+    }
+    if (hasReplays) {
+      scheduler.schedule(
+          random.nextLong(FAULT_PHASE_MILLIS / 2, FAULT_PHASE_MILLIS),
+          world.dataFaults::injectReplay);
     }
     world.advanceTime(FAULT_PHASE_MILLIS + 1_000);
     scheduler.runUntil(RECOVERY_TIMEOUT_MILLIS, world.checker::isAuditing);

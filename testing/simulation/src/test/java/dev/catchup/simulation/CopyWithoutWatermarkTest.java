@@ -162,6 +162,32 @@ class CopyWithoutWatermarkTest {
   }
 
   @Test
+  void findsStalledReplayOfRecordWithoutPositionInTheLog() {
+    Scenario scenario =
+        new Scenario(
+                0,
+                parameters -> {
+                  parameters.watermarkKind = WatermarkKind.NONE;
+                  parameters.hasPositions = false;
+                })
+            .startNodes();
+    Row replayed = scenario.store.getRow(0);
+    scenario.source.commitWrite(0);
+    long position = scenario.source.commitWrite(9);
+    scenario.repeatWrite(1_000, count -> scenario.source.commitWrite(1 + count % 8));
+    scenario.advanceSeconds(120);
+
+    scenario.store.putRow(0, replayed);
+    scenario.store.damageRow(9, Row.createForeign(position), position);
+    scenario.advanceSeconds(60);
+
+    assertThat(scenario.getVerdict().listGroups(GapStatus.OVERDUE))
+        .extracting(group -> group.firstKey().id())
+        .containsExactly(Keys.getId(0));
+    assertThat(scenario.listMissingKeys()).containsOnlyKeys(9);
+  }
+
+  @Test
   void confirmsCorruptionOfRecordWhoseEntryHasLeftTheHistory() {
     Scenario scenario =
         new Scenario(0, parameters -> parameters.watermarkKind = WatermarkKind.NONE).startNodes();

@@ -2,6 +2,7 @@ package dev.catchup.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.catchup.core.report.Reason;
 import dev.catchup.core.verdict.Status;
 import dev.catchup.simulation.engine.Node;
 import dev.catchup.simulation.engine.Parameters.SourceKind;
@@ -176,6 +177,34 @@ class LaggingCopyTest {
           .as("seed=%d", seed)
           .containsOnly(Status.UNKNOWN, Status.LAGGING);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOG", "TABLE"})
+  void callsKeyThatTrailsBehindACutHistoryUndecidable(SourceKind sourceKind) {
+    Scenario scenario =
+        new Scenario(
+                0,
+                parameters -> {
+                  parameters.sourceKind = sourceKind;
+                  parameters.hasPositions = false;
+                  parameters.hasShortHistory = true;
+                })
+            .startNodes();
+    scenario.repeatWrite(100, count -> scenario.source.commitWrite(count % HOT_KEY_COUNT));
+    scenario.advanceSeconds(60);
+    scenario.applier.addSkipRule(entry -> entry.key() == 0);
+
+    for (int count = 0; count < 6; count++) {
+      scenario.advanceSeconds(10);
+      Row trailing = scenario.source.getLog().getLatestRow(0);
+      scenario.advanceSeconds(15);
+      scenario.store.putRow(0, trailing);
+    }
+
+    assertThat(scenario.world.checker.getFindingCount()).isZero();
+    assertThat(scenario.recordReasons(20)).containsOnly(Reason.HISTORY_UNAVAILABLE);
+    scenario.world.repairCopy();
   }
 
   private static Scenario startLaggingCopy(SourceKind sourceKind, int lagSeconds) {

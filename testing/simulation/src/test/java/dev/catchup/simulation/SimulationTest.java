@@ -38,7 +38,8 @@ class SimulationTest {
         20001779, 20033507, 20055058, 20066516, 20069862, 20094166, 12065306, 543761, 818188,
         30076236, 30009162, 30054823, 5219131, 17760, 19815, 40007928, 40021827, 40028618, 40030698,
         40031200, 40035165, 40043299, 40055187, 40055529, 40060496, 40095773, 40099134, 50041462,
-        9034506, 11054062, 20088513, 30003734, 30010303, 40015279, 40021115, 81002082
+        9034506, 11054062, 20088513, 30003734, 30010303, 40015279, 40021115, 81002082, 24300,
+        71014063, 559, 1683
       })
   void keepsEveryInvariantForEarlierFailures(long seed) {
     Simulation.runSeed(seed, null);
@@ -71,8 +72,8 @@ class SimulationTest {
   @ParameterizedTest
   @ValueSource(
       longs = {
-        11044030, K21_SEED, 2099, 24300, 40015118, 40028646, 40036961, 40038272, 40068278, 50005450,
-        50020718, 50095856, 60000051, 70001889, 71001878, 71014063
+        11044030, K21_SEED, 2099, 40015118, 40028646, 40036961, 40038272, 40068278, 50005450,
+        50020718, 50095856, 60000051, 70001889, 71001878
       })
   void failsToTellDamageFromAReplay(long seed) {
     assertThatThrownBy(() -> Simulation.runSeed(seed, null))
@@ -99,6 +100,15 @@ class SimulationTest {
   void failsForALossWithoutARowThatCompactionExcuses() {
     assertThatThrownBy(() -> Simulation.runSeed(90090276, null))
         .hasMessageContaining("P2_GAP_IS_REPORTED_IN_TIME: key=17, validUntil=17,");
+  }
+
+  @Test
+  void tellsReplaysOfALogFromDamage() {
+    List<String> failures = new ArrayList<>();
+
+    Simulation.runSeeds(Simulation.FIRST_REPLAY_SEED, 200, failures::add);
+
+    assertThat(failures).isEmpty();
   }
 
   @Test

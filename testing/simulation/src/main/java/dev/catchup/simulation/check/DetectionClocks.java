@@ -12,6 +12,7 @@ import dev.catchup.simulation.store.Row;
 import dev.catchup.simulation.store.SourceLog;
 import dev.catchup.spi.Positions;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,8 +89,12 @@ final class DetectionClocks {
     return watermarkKind.isStored() ? watermark : Math.min(watermark, inferredWatermark);
   }
 
-  /** Advances the clocks by {@code millis}, which is 0 while a link is unreachable. */
-  void advanceClocks(long millis) {
+  /**
+   * Advances the clocks by {@code millis}, which is 0 while a link is unreachable.
+   *
+   * @param hiddenKeys see {@link HiddenProgress}
+   */
+  void advanceClocks(long millis, BitSet hiddenKeys) {
     if (!store.equals(cluster.getStore())) {
       store = cluster.getStore();
       inferredWatermark = Positions.BEFORE_FIRST;
@@ -107,7 +112,10 @@ final class DetectionClocks {
         clock.unseenMillis = Long.MAX_VALUE;
         clock.lateMillis = 0;
         clock.damagedMillis = 0;
-      } else if (millis > 0 && oracle.isGap(key) && decidability.isDecidable(key, watermark)) {
+      } else if (millis > 0
+          && !hiddenKeys.get(key)
+          && oracle.isGap(key)
+          && decidability.isDecidable(key, watermark)) {
         clock.lateMillis += oracle.getValidUntil(key) < watermark ? millis : 0;
         clock.damagedMillis = isDamaged(key, watermark) ? clock.damagedMillis + millis : 0;
       }

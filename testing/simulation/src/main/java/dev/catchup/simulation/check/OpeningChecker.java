@@ -84,7 +84,8 @@ final class OpeningChecker {
           read.rows().get(key).isAbsent()
               ? validUntil < startPosition || isRemovedByHiddenEntry(read, key)
               : validUntil < Math.max(startPosition, findUndatedPosition(judged, key, floor))
-                  && !isDatedByPosition(judged, key);
+                  && !isDatedByPosition(judged, key)
+                  && !isInRetainedLog(judged, key);
       boolean hasClaim = parameters.watermarkKind != WatermarkKind.NONE;
       evidence
           .missingKeys()
@@ -133,6 +134,19 @@ final class OpeningChecker {
         && parameters.hasPositions
         && judged.getRead().rows().get(key).position() <= validUntil
         && validUntil >= Math.max(bounds.snapshotPosition(), bounds.trimmedThrough());
+  }
+
+  /** Returns whether a copy without a claim holds a version that a search of the log finds. */
+  private boolean isInRetainedLog(JudgedRead judged, int key) {
+    SourceLog log = judged.log();
+    Row row = judged.getRead().rows().get(key);
+    return parameters.watermarkKind == WatermarkKind.NONE
+        && !parameters.sourceKind.isTable()
+        && log.listEntries(key).stream()
+            .filter(entry -> !log.isCompacted(entry) && !log.isDiscarded(entry))
+            .filter(entry -> entry.operation() != LogEntry.Operation.UNDECODABLE_WRITE)
+            .filter(entry -> !parameters.hasPositions || entry.position() == row.position())
+            .anyMatch(entry -> entry.row().hasContentOf(row));
   }
 
   /** Checks a key that the round of {@code read} has confirmed. */

@@ -41,6 +41,7 @@ public final class PromiseChecker implements ClusterObserver, FaultListener {
   private final ProgressChecker progressChecker;
   private final ClosingClocks closingClocks;
   private final StallClock stallClock;
+  private final HiddenProgress hiddenProgress;
   private boolean areWallClocksEqual = true;
   private long lastAdvanceMillis;
   private long lastOutageMillis;
@@ -64,6 +65,7 @@ public final class PromiseChecker implements ClusterObserver, FaultListener {
     findingChecker = new FindingChecker(openingChecker);
     tableChecker = new TableChecker(decidability, openingChecker);
     progressChecker = new ProgressChecker(cluster.parameters, decidability);
+    hiddenProgress = new HiddenProgress(cluster);
     stallClock = new StallClock(cluster);
     closingClocks = new ClosingClocks(cluster, decidability, findingChecker);
   }
@@ -117,7 +119,8 @@ public final class PromiseChecker implements ClusterObserver, FaultListener {
         () -> String.valueOf(lastReply));
     decidability.advanceTime();
     long millis = isAuditing() ? nowMillis - lastAdvanceMillis : 0;
-    clocks.advanceClocks(millis);
+    clocks.advanceClocks(
+        millis, hiddenProgress.advanceClock(millis, clocks.getWatermark(), lastReply));
     boolean hasUndecidableKey = hasUndecidableKey();
     stallClock.advanceClock(millis, hasUndecidableKey);
     closingClocks.advanceClocks(millis, clocks.getWatermark());

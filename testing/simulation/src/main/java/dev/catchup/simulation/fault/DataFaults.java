@@ -124,6 +124,22 @@ public final class DataFaults {
     }
   }
 
+  /** Replays a range of the log at once. The applier then stalls, or keeps that distance. */
+  public void injectReplay() {
+    Applier applier = cluster.getApplier();
+    if (applier.isStopped()) {
+      return;
+    }
+    long endMillis = random.nextLong(scheduler.getMillis());
+    long position = source.getLog().findHeadAt(random.nextLong(endMillis + 1) - 1);
+    scheduler.trace(() -> "replay position=%d endMillis=%d".formatted(position, endMillis));
+    applier.setDelay(scheduler.getMillis() - endMillis);
+    applier.restartAt(Math.min(position, applier.findContiguousPosition()));
+    if (random.nextBoolean()) {
+      scheduler.schedule(1_000, () -> applier.setDelay(Long.MAX_VALUE));
+    }
+  }
+
   /** Rewrites every record, in the source and then in the copy, whose applier continues there. */
   public void repairCopy() {
     cluster.getApplier().clearSkipRules();

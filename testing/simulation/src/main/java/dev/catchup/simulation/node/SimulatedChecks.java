@@ -28,7 +28,7 @@ record SimulatedChecks(SourceAgentNode node, Cluster cluster) implements ViewChe
 
   @Override
   public ViewPolicy getPolicy() {
-    return POLICY;
+    return POLICY.withLogSearch(!cluster.parameters.sourceKind.isTable());
   }
 
   @Override

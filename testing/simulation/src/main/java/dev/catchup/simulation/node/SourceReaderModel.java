@@ -4,6 +4,7 @@ import dev.catchup.agent.source.ShardHandle;
 import dev.catchup.agent.source.ShardState;
 import dev.catchup.core.audit.AuditSession;
 import dev.catchup.core.audit.LogChecks;
+import dev.catchup.core.audit.ReplaySearch;
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.report.Problem;
 import dev.catchup.core.report.Reason;
@@ -13,6 +14,7 @@ import dev.catchup.simulation.node.SourceAgentNode.Checkpoint;
 import dev.catchup.simulation.node.SourceFetch.Cursor;
 import dev.catchup.simulation.store.Keys;
 import dev.catchup.simulation.store.LogEntry;
+import dev.catchup.simulation.store.SourceLog;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.source.Head;
 import java.util.List;
@@ -83,10 +85,44 @@ final class SourceReaderModel {
         READ_TIMEOUT_MILLIS,
         respond -> respond.accept(SourceFetch.fetchEntries(cluster, from)),
         response -> node.finishRead(() -> acceptResponse(response, requestedNanos)));
-    shard.call(state -> state.getRounds().streamSessions().toList()).stream()
-        .map(AuditSession::getLogChecks)
-        .filter(LogChecks::hasPendingPositions)
-        .forEach(this::lookUpEntries);
+    for (AuditSession session : shard.call(state -> state.getRounds().streamSessions().toList())) {
+      LogChecks checks = session.getLogChecks();
+      if (checks.listPendingPositions(1).length > 0) {
+        lookUpEntries(checks);
+      }
+      checks
+          .getReplaySearch()
+          .planRead()
+          .ifPresent(read -> readPage(checks.getReplaySearch(), read));
+    }
+  }
+
+  private void readPage(ReplaySearch search, ReplaySearch.Read read) {
+    SourceLog log = cluster.source.getLog(cursor.historyId());
+    cluster.network.<List<LogEntry>>call(
+        node,
+        cluster.source,
+        READ_TIMEOUT_MILLIS,
+        respond ->
+            respond.accept(
+                log.listEntriesAbove(read.fromPosition() - 1).stream()
+                    .takeWhile(entry -> entry.position() <= read.toPosition())
+                    .filter(entry -> !log.isCompacted(entry) && !log.isDiscarded(entry))
+                    .toList()),
+        response ->
+            response.ifPresent(
+                entries ->
+                    search.recordRead(
+                        read,
+                        read.toPosition(),
+                        read.fromPosition() > log.getTrimmedThrough(),
+                        entries.stream().map(SourceReaderModel::createVersion).toList())));
+  }
+
+  private static ReplaySearch.Version createVersion(LogEntry entry) {
+    long[] fingerprints = computeFingerprints(entry);
+    return new ReplaySearch.Version(
+        Keys.getId(entry.key()), fingerprints == null ? Fingerprints.ABSENT : fingerprints[0]);
   }
 
   private void acceptResponse(Optional<SourceFetch> response, long requestedNanos) {
