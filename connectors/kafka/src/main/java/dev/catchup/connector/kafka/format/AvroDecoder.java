@@ -130,9 +130,9 @@ final class AvroDecoder implements SchemaDecoder {
         return convertSchema(branches.getFirst(), fieldsByRecord);
       }
       ObjectNode union = NODES.objectNode();
+      ArrayNode convertedBranches = union.putArray(Unions.UNIONS).addArray();
       for (Schema branch : branches) {
-        union
-            .withArrayProperty(Unions.BRANCHES)
+        convertedBranches
             .addObject()
             .put("avroName", branch.getFullName())
             .set("schema", convertSchema(branch, fieldsByRecord));
@@ -140,13 +140,13 @@ final class AvroDecoder implements SchemaDecoder {
       return union;
     }
     ObjectNode converted = NODES.objectNode();
-    String name = schema.getProp("connect.name");
+    String name = Objects.requireNonNullElse(schema.getProp("connect.name"), schema.getFullName());
     converted.put(
         "name",
-        name != null
+        ValueDecoder.isBuiltInType(name)
             ? name
             : NAMES_BY_LOGICAL_TYPE.getOrDefault(
-                String.valueOf(schema.getProp("logicalType")), schema.getFullName()));
+                String.valueOf(schema.getProp("logicalType")), name));
     ObjectNode parameters =
         converted
             .putObject("parameters")

@@ -1,13 +1,11 @@
 package dev.catchup.connector.kafka.format;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLDecoder;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -53,7 +51,7 @@ final class JsonSchemaDecoder implements SchemaDecoder {
 
   /** The result for a recursive schema has a cycle, so it must not be printed or compared. */
   private static final class Converter {
-    private final Map<String, JsonNode> rootsByName = new HashMap<>();
+    private final JsonSchemaReferences references = new JsonSchemaReferences();
     private final IdentityHashMap<JsonNode, ObjectNode> results = new IdentityHashMap<>();
 
     /** Each copies a type into a field, once all types are complete. */
@@ -63,9 +61,8 @@ final class JsonSchemaDecoder implements SchemaDecoder {
     private final List<Runnable> fieldMerges = new ArrayList<>();
 
     JsonNode convertFiles(List<SchemaFile> files) {
-      files.forEach(file -> rootsByName.put(file.name(), MessageParser.JSON.readTree(file.text())));
-      JsonNode root = rootsByName.getOrDefault(files.getLast().name(), NODES.objectNode());
-      JsonNode converted = convertSchema(root, root);
+      List<JsonNode> roots = files.stream().map(references::addFile).toList();
+      JsonNode converted = convertSchema(roots.getLast());
       fieldCopies.forEach(Runnable::run);
       fieldMerges.forEach(Runnable::run);
       return converted;
@@ -74,66 +71,78 @@ final class JsonSchemaDecoder implements SchemaDecoder {
     /**
      * The keywords of {@code schema} take precedence over those of the schemas that it includes.
      */
-    private ObjectNode convertSchema(JsonNode schema, JsonNode root) {
+    private ObjectNode convertSchema(JsonNode schema) {
       ObjectNode known = results.get(schema);
       if (known != null) {
         return known;
       }
-      List<JsonNode> branches =
-          schema
-              .path(schema.has("oneOf") ? "oneOf" : "anyOf")
-              .valueStream()
-              .filter(branch -> !branch.path("type").asString("").equals("null"))
-              .toList();
-      if (schema.size() == 1 && schema.has("$ref")) {
-        return convertReference(schema.get("$ref").asString(""), root);
+      String reference = schema.path(schema.has("$ref") ? "$ref" : "$dynamicRef").asString("");
+      if (schema.size() == 1 && !reference.isEmpty()) {
+        return convertSchema(references.findTarget(schema, reference));
       }
       ObjectNode converted = NODES.objectNode();
       results.put(schema, converted);
-      convertType(schema, root, converted);
+      convertType(schema, converted);
       List<ObjectNode> parts = new ArrayList<>();
-      if (schema.has("$ref")) {
-        parts.add(convertReference(schema.get("$ref").asString(""), root));
+      if (!reference.isEmpty()) {
+        // A value that an unregistered file describes keeps its JSON type.
+        parts.add(convertSchema(references.findTarget(schema, reference)));
       }
-      schema.path("allOf").forEach(part -> parts.add(convertSchema(part, root)));
-      if (branches.size() == 1) {
-        parts.add(convertSchema(branches.getFirst(), root));
-      } else if (!schema.has("properties")) {
-        for (JsonNode branch : branches) {
-          ObjectNode type = convertSchema(branch, root);
-          converted.withArrayProperty(Unions.BRANCHES).addObject().set("schema", type);
+      schema.path("allOf").forEach(part -> parts.add(convertSchema(part)));
+      for (String keyword : List.of("oneOf", "anyOf")) {
+        List<ObjectNode> branches =
+            schema
+                .path(keyword)
+                .valueStream()
+                .filter(branch -> !branch.path("type").asString("").equals("null"))
+                .map(this::convertSchema)
+                .toList();
+        if (branches.size() == 1) {
+          parts.addAll(branches);
+        } else if (!branches.isEmpty()) {
+          ArrayNode union = converted.withArrayProperty(Unions.UNIONS).addArray();
+          branches.forEach(branch -> union.addObject().set("schema", branch));
         }
+      }
+      if (schema.has("if")) {
+        ArrayNode union = converted.withArrayProperty(Unions.UNIONS).addArray();
+        union
+            .addObject()
+            .set("condition", convertSchema(schema.get("if")))
+            .set("schema", convertSchema(schema.path("then")));
+        union
+            .addObject()
+            .set("condition", NODES.objectNode())
+            .set("schema", convertSchema(schema.path("else")));
       }
       parts.forEach(part -> includeType(converted, part));
       return converted;
-    }
-
-    /** A value that an anchor or an unregistered file describes keeps its JSON type. */
-    private ObjectNode convertReference(String reference, JsonNode root) {
-      String[] parts = reference.split("#", 2);
-      JsonNode file = parts[0].isEmpty() ? root : rootsByName.get(parts[0]);
-      String pointer = parts.length == 2 ? parts[1].replace("+", "%2B") : "";
-      return file == null || !(pointer.isEmpty() || pointer.startsWith("/"))
-          ? NODES.objectNode()
-          : convertSchema(file.at(URLDecoder.decode(pointer, UTF_8)), file);
     }
 
     /** The fields of a recursive {@code part} are not complete yet, so they are shared or wait. */
     private void includeType(ObjectNode converted, ObjectNode part) {
       if (converted.get("fields") instanceof ArrayNode fields && part.has("fields")) {
         ArrayNode merged = converted.putArray("fields");
-        fieldMerges.add(() -> merged.addAll((ArrayNode) part.get("fields")).addAll(fields));
+        fieldMerges.add(() -> merged.addAll(Unions.mergeFields(fields, part.get("fields"))));
       }
-      part.forEachEntry(converted::putIfAbsent);
+      Unions.includeKeywords(converted, part);
     }
 
-    private void convertType(JsonNode schema, JsonNode root, ObjectNode converted) {
+    private void convertType(JsonNode schema, ObjectNode converted) {
       // Kafka Connect writes a qualified name as the title.
       String title = schema.path("title").asString("");
       if (title.matches("[^\\s.]++(\\.[^\\s.]++)++")) {
         converted.put("name", title);
       }
-      Map.of("connect.parameters", "parameters", "default", "default", "enum", "constants")
+      Map.of(
+              "connect.parameters",
+              "parameters",
+              "default",
+              "default",
+              "enum",
+              "constants",
+              "required",
+              "required")
           .forEach(
               (keyword, name) -> {
                 if (schema.has(keyword)) {
@@ -153,37 +162,68 @@ final class JsonSchemaDecoder implements SchemaDecoder {
         case "bytes" -> converted.put("type", "bytes");
         case "float32" -> converted.put("type", "float");
         case "float64" -> converted.put("type", "double");
-        case "array" -> converted.put("type", "array").set("items", convertSchema(items, root));
+        case "array" -> {
+          // Before 2020, "items" lists the types of a tuple.
+          converted
+              .put("type", "array")
+              .set(
+                  "items", convertSchema(items.isArray() ? schema.path("additionalItems") : items));
+          for (JsonNode item : items.isArray() ? items : schema.path("prefixItems")) {
+            converted.withArrayProperty("prefixItems").add(convertSchema(item));
+          }
+        }
         case "map" -> {
           JsonNode values =
               items.isObject()
                   ? items.at("/properties/value")
                   : schema.path("additionalProperties");
-          converted.put("type", "map").set("values", convertSchema(values, root));
-          converted.set("keys", convertSchema(items.at("/properties/key"), root));
+          converted.put("type", "map").set("values", convertSchema(values));
+          converted.set("keys", convertSchema(items.at("/properties/key")));
         }
         case "object" -> {
           ArrayNode fields = converted.put("type", "struct").putArray("fields");
-          if (type.isMissingNode()) {
-            converted.put("isUntyped", true); // Its value need not be an object.
-          }
+          convertOtherMembers(schema, converted);
           for (var property : schema.path("properties").properties()) {
-            ObjectNode member = convertSchema(property.getValue(), root);
+            ObjectNode member = convertSchema(property.getValue());
             fieldCopies.add(
                 () -> fields.addObject().setAll(member).put("field", property.getKey()));
           }
         }
         default -> {}
       }
+      if (type.isMissingNode() && converted.has("type")) {
+        converted.put("isUntyped", true); // Its value need not have the implied type.
+      }
+    }
+
+    private void convertOtherMembers(JsonNode schema, ObjectNode converted) {
+      if (schema.path("additionalProperties").isObject()) {
+        converted.set("values", convertSchema(schema.get("additionalProperties")));
+      }
+      for (var property : schema.path("patternProperties").properties()) {
+        try {
+          Pattern pattern = Pattern.compile(property.getKey());
+          converted
+              .withArrayProperty(Message.PATTERNS)
+              .addArray()
+              .addPOJO(pattern)
+              .add(convertSchema(property.getValue()));
+        } catch (PatternSyntaxException _) {
+          // Its members keep their JSON types.
+        }
+      }
     }
 
     /** A schema need not state the type that its keywords imply. */
     private static String findType(JsonNode schema) {
-      String type =
-          !schema.has("type") && schema.has("properties")
-              ? "object"
-              : findOnlyType(schema.path("type"));
-      boolean isMap = !schema.has("properties") && schema.path("additionalProperties").isObject();
+      boolean hasMembers = schema.has("properties") || schema.has("patternProperties");
+      if (!schema.has("type")) {
+        return hasMembers || schema.path("additionalProperties").isObject()
+            ? "object"
+            : schema.has("items") || schema.has("prefixItems") ? "array" : "";
+      }
+      String type = findOnlyType(schema.path("type"));
+      boolean isMap = !hasMembers && schema.path("additionalProperties").isObject();
       return type.equals("object") && isMap ? "map" : type;
     }
 

@@ -3,9 +3,11 @@ package dev.catchup.connector.kafka.format;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.POJONode;
 
 /**
  * A key or a value of Kafka Connect, in the notation of its JSON converter.
@@ -13,6 +15,9 @@ import tools.jackson.databind.node.MissingNode;
  * @param schema a missing node if the record has no schema
  */
 record Message(JsonNode schema, JsonNode payload) {
+  /** Pairs of a {@link Pattern} and the schema of the undeclared members that it finds. */
+  static final String PATTERNS = "patterns";
+
   /** Returns the payload of a boolean or a number, or else the text of {@code scalar}. */
   static JsonNode convertScalar(Object scalar) {
     JsonNodeFactory nodes = JsonNodeFactory.instance;
@@ -44,7 +49,10 @@ record Message(JsonNode schema, JsonNode payload) {
     payload.forEachEntry(
         (name, value) ->
             fields.put(
-                name, new Message(schemas.getOrDefault(name, MissingNode.getInstance()), value)));
+                name,
+                new Message(
+                    schemas.containsKey(name) ? schemas.get(name) : findUndeclaredSchema(name),
+                    value)));
     return fields;
   }
 
@@ -55,5 +63,16 @@ record Message(JsonNode schema, JsonNode payload) {
 
   JsonNode getParameter(String name) {
     return schema.path("parameters").path(name);
+  }
+
+  private JsonNode findUndeclaredSchema(String name) {
+    for (JsonNode pair : schema.path(PATTERNS)) {
+      if (pair.get(0) instanceof POJONode node
+          && node.getPojo() instanceof Pattern pattern
+          && pattern.matcher(name).find()) {
+        return pair.get(1);
+      }
+    }
+    return schema.path("values");
   }
 }

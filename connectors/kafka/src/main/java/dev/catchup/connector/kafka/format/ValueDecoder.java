@@ -90,8 +90,7 @@ final class ValueDecoder {
   String findSqlType(Message value, boolean isFromDatabase) {
     String name = value.getTypeName();
     boolean isCanonical =
-        name.startsWith("io.debezium.")
-            || name.startsWith("org.apache.kafka.connect.")
+        isBuiltInType(name)
             || (!name.isEmpty()
                 && CANONICAL_TYPES.contains(value.schema().path("type").asString("")))
             || (isFromDatabase && value.schema().isObject());
@@ -121,6 +120,10 @@ final class ValueDecoder {
     } catch (UndecodableException _) {
       return "";
     }
+  }
+
+  static boolean isBuiltInType(String name) {
+    return name.startsWith("io.debezium.") || name.startsWith("org.apache.kafka.connect.");
   }
 
   static boolean isEnabled(Options options) {
@@ -204,12 +207,16 @@ final class ValueDecoder {
       case "float", "double" ->
           NumberText.decodeFloat(payload, schema.get("type").asString().equals("float"));
       case "array" -> {
+        if (!payload.isArray() && schema.has("isUntyped")) {
+          yield payload;
+        }
         ArrayNode array = NODES.arrayNode();
-        payload
-            .asArray()
-            .forEach(
-                element ->
-                    array.add(decodeValue(new Message(schema.path("items"), element), budget)));
+        for (JsonNode element : payload.asArray()) {
+          JsonNode type = schema.path("prefixItems").path(array.size());
+          array.add(
+              decodeValue(
+                  new Message(type.isObject() ? type : schema.path("items"), element), budget));
+        }
         yield array;
       }
       case "map" -> {
