@@ -1,0 +1,15 @@
+# record-r10-10: `wait --head` passes a PostgreSQL standby that has not replayed an added column or a new generation expression
+
+- IDs: record-r10-10
+- Severity: A
+- Status: open
+- Test: none yet
+- Cases: `wait-after-added-column`, `wait-after-new-expression`
+
+Found by a model-run test of 18d487a9.
+
+- **Trigger:** The standby's replay is paused, or a subscriber is disabled. The source runs `ADD COLUMN ... DEFAULT`, or `SET EXPRESSION` for a generated column
+- **What happens:** The view is `CAUGHT_UP`, and the wait passes. The standby lacks the column, or serves the former values
+- **Promise:** P1, and `wait --head`: the copies hold everything that the source had committed before the call
+- **Repeats (failed/run; controls passed/run):** 2/2 for each; 3/3. With a single table the added column passes, since the paused standby cannot give the agent a new slot
+- **Cause:** Read. Such DDL changes no hash and has no entry. `ColumnCheck` excuses a copy whose watermark is below the schema's position, but nothing keeps the verified position below it
