@@ -16,6 +16,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -148,6 +150,23 @@ public final class RecordFetcher implements AutoCloseable {
               getConsumer().partitionsFor(topic).stream()
                   .map(partition -> new TopicPartition(partition.topic(), partition.partition()))
                   .toList());
+    } catch (KafkaException e) {
+      throw new IOException("cannot read topic '" + topic + "': " + e.getMessage(), e);
+    }
+  }
+
+  /** Answers from the client's metadata, once it has any. */
+  public synchronized Node findLeader(int partitionIndex) throws IOException {
+    try {
+      return getConsumer().partitionsFor(topic).stream()
+          .filter(
+              partition -> partition.partition() == partitionIndex && partition.leader() != null)
+          .map(PartitionInfo::leader)
+          .findFirst()
+          .orElseThrow(
+              () ->
+                  new IOException(
+                      "partition %s-%d has no leader".formatted(topic, partitionIndex)));
     } catch (KafkaException e) {
       throw new IOException("cannot read topic '" + topic + "': " + e.getMessage(), e);
     }

@@ -113,6 +113,11 @@ public final class BrokerBudgets {
         delayNanos > 0 ? delayNanos : Long.MAX_VALUE);
   }
 
+  /** Returns the time until the budget of {@code broker} admits another read. */
+  long getDelayNanos(Node broker) {
+    return getBudget(broker).getDelayNanos();
+  }
+
   /** Every agent is taken to read as much. */
   void chargeBytes(Node broker, long byteCount) {
     if (byteCount > 0) {

@@ -22,6 +22,7 @@ import dev.catchup.spi.source.CrossShardLog;
 import dev.catchup.spi.source.DocumentLookup;
 import dev.catchup.spi.source.KeyFormat;
 import dev.catchup.spi.source.ResumePoint;
+import dev.catchup.spi.source.RetainedLogLookup;
 import dev.catchup.spi.source.SchemalessSource;
 import dev.catchup.spi.source.Source;
 import dev.catchup.spi.source.SourceReader;
@@ -62,6 +63,7 @@ public record KafkaSource(
         CrossShardLog,
         DocumentLookup,
         AlternativeLookup,
+        RetainedLogLookup,
         KeyFormat,
         TableCatalog {
   private static final String OPERATOR_CLIENT_ID = "catchup-operator";
@@ -230,6 +232,11 @@ public record KafkaSource(
       }
       return alternatives;
     }
+  }
+
+  @Override
+  public RetainedLogLookup.Reader openLogReader() {
+    return new RetainedLogReader(this);
   }
 
   private RecordFetcher createFetcher(Topic topic) {
