@@ -6,6 +6,7 @@ import dev.catchup.core.audit.KeyReporter.SentState;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.source.SourceShard;
+import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,11 +14,15 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys whose latest version a copy without a watermark has removed in one round. Its gap table
- * cannot tell these from deletes, and has no row for all of them.
+ * The keys that a copy without a watermark has removed in one round, although the source has not
+ * deleted the version that it held. Its gap table cannot tell these from deletes, and has no row
+ * for all of them.
  */
 record LostKeys(List<KeyId> keys) {
   static final LostKeys NONE = new LostKeys(List.of());
+
+  /** Bounds the search among the pending versions of a hot key. */
+  private static final int MAX_VERSION_COUNT = 1024;
 
   /**
    * Finds them. A record that came and went within the round is in {@code writes} twice.
@@ -32,16 +37,35 @@ record LostKeys(List<KeyId> keys) {
       if (writes.get(index).fingerprint() != ABSENT) {
         continue;
       }
-      long latest = source.getLatestVersion(key, projection).fingerprint();
+      SourceVersion latest = source.getLatestVersion(key, projection);
       boolean isRepeated = index > 0 && writes.get(index - 1).key().equals(key);
-      if (latest != ABSENT
-          && (isRepeated
-              ? writes.get(index - 1).fingerprint() == latest
-              : model != null && model.getState(key).heldFingerprint == latest)) {
+      if (latest.fingerprint() == ABSENT) {
+        continue;
+      }
+      long held =
+          isRepeated
+              ? writes.get(index - 1).fingerprint()
+              : model == null ? ABSENT : model.getState(key).heldFingerprint;
+      if (held != ABSENT && isUndeletedVersion(source, projection, latest, held)) {
         keys.add(key);
       }
     }
     return new LostKeys(keys);
+  }
+
+  /** Returns whether the key had {@code fingerprint}, and has existed ever since. */
+  private static boolean isUndeletedVersion(
+      SourceShard source, int projection, SourceVersion latest, long fingerprint) {
+    SourceVersion version = latest;
+    for (int count = 0;
+        count < MAX_VERSION_COUNT
+            && version.fingerprint() != fingerprint
+            && version.fingerprint() != ABSENT
+            && source.hasPreviousVersion(version);
+        count++) {
+      version = source.getReplacedVersion(version.entryIndex(), projection);
+    }
+    return version.fingerprint() == fingerprint;
   }
 
   /** A table that is full of other gaps still gets a few, which bounds it as its sample does. */

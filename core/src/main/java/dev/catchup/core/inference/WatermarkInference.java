@@ -2,7 +2,6 @@ package dev.catchup.core.inference;
 
 import dev.catchup.core.digest.Fingerprints;
 import dev.catchup.core.digest.StoredRecord;
-import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
@@ -12,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +35,6 @@ public final class WatermarkInference {
 
   private static final int IDLE_ROUND_COUNT = 3;
 
-  /** Bounds the entries that {@link #observeStoredVersions} examines. */
-  private static final int MAX_STORED_COUNT = 4096;
-
   private record Write(KeyId key, long storedPosition, long fingerprint, boolean mayBeRepair) {}
 
   private final SourceShard source;
@@ -48,6 +43,9 @@ public final class WatermarkInference {
   private final WriteOrderTracker orderTracker = new WriteOrderTracker();
   private final RetractionRule retraction = new RetractionRule();
   private List<Write> roundWrites = new ArrayList<>();
+  private final StoredVersionSearch storedVersions;
+  private List<Write> storedWrites = List.of();
+  private long lastVerifiedPosition = Positions.NONE;
   private final Deque<Long> recentApplierPositions = new ArrayDeque<>();
   private int idleRoundCount;
   private long writeCount;
@@ -64,6 +62,7 @@ public final class WatermarkInference {
     this.source = source;
     this.projection = projection;
     aligner = new WriteAligner(source, projection);
+    storedVersions = new StoredVersionSearch(source.getHistory());
   }
 
   /**
@@ -83,9 +82,9 @@ public final class WatermarkInference {
   }
 
   /**
-   * Counts the new versions that the copy holds as writes, once, if it is idle and the session has
-   * seen too few writes to locate the applier. Nobody observed what it wrote during an outage or
-   * before a rescan.
+   * Counts some of the new versions that the copy holds as writes, if it is idle and the session
+   * has seen too few writes to locate the applier. Nobody observed what it wrote during an outage
+   * or before a rescan.
    */
   public void observeStoredVersions(long watermark, Function<KeyId, StoredRecord> recordFinder) {
     if (idleRoundCount < IDLE_ROUND_COUNT
@@ -93,17 +92,14 @@ public final class WatermarkInference {
         || watermark < source.getHistoryFloor()) {
       return;
     }
-    writeCount = RangeSearch.MIN_SCORE;
-    ChangeHistory history = source.getHistory();
-    long firstEntry = history.findIndexAbove(watermark);
-    LongStream.range(firstEntry, Math.min(history.getEndIndex(), firstEntry + MAX_STORED_COUNT))
-        .mapToObj(entry -> new KeyId(history.getKeyHigh(entry), history.getKeyLow(entry)))
-        .distinct()
-        .map(recordFinder)
-        .filter(record -> record.fingerprint() != Fingerprints.ABSENT)
-        .map(record -> new Write(record.key(), record.position(), record.fingerprint(), false))
-        .filter(write -> findWrittenVersion(write, watermark) != null)
-        .forEach(roundWrites::add);
+    storedWrites =
+        storedVersions
+            .selectKeys(watermark, lastVerifiedPosition)
+            .map(recordFinder)
+            .filter(record -> record.fingerprint() != Fingerprints.ABSENT)
+            .map(record -> new Write(record.key(), record.position(), record.fingerprint(), false))
+            .filter(write -> findWrittenVersion(write, watermark) != null)
+            .toList();
   }
 
   /**
@@ -140,6 +136,9 @@ public final class WatermarkInference {
     if (recentApplierPositions.size() > REORDERING_ROUND_COUNT + 1) {
       recentApplierPositions.removeFirst();
     }
+    lastVerifiedPosition = verifiedPosition;
+    roundWrites.addAll(0, storedWrites);
+    storedWrites = List.of();
     for (Write write : roundWrites) {
       accountForWrite(write, findWrittenVersion(write, watermark));
     }

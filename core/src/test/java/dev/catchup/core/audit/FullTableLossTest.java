@@ -8,7 +8,6 @@ import dev.catchup.core.report.GapStatus;
 import dev.catchup.spi.Positions;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy without a watermark loses a record that it held, and whose next update is pending. */
 class FullTableLossTest {
@@ -18,10 +17,14 @@ class FullTableLossTest {
   }
 
   @Test
-  @ExpectedToFail(value = "K36", withExceptions = AssertionError.class)
   void confirmsTheLossIfOtherGapsFillHalfOfTheTable() {
     assertThat(findStatusAfterLoss(GapLimits.GUARANTEED_KEY_COUNT / 2))
         .contains(GapStatus.CONFIRMED);
+  }
+
+  @Test
+  void confirmsTheLossIfOtherGapsFillTheTable() {
+    assertThat(findStatusAfterLoss(GapLimits.GUARANTEED_KEY_COUNT)).contains(GapStatus.CONFIRMED);
   }
 
   private static Optional<GapStatus> findStatusAfterLoss(long otherGapCount) {
