@@ -29,9 +29,8 @@ long, so the doubt ends there. One change costs 4.5 s of the 15 s that P2 leaves
 former content and that of a known entry still restarts the age in the round that meets the hole, since it is evidence
 of a newer version.
 
-**What remains.** If the history is shorter than `gap_timeout`, a worker trails behind it, and a key is written every 9 to
-45 s without ever being current, the key can still time out. Its observations equal those of a stuck key that is
-overwritten with wrong content at those times.
+That rule serves holes. Behind a history that its size limit has cut, it let a key time out that was written every 9 to 45 s.
+Such a key has a second age, and is undecidable between the two timeouts ([L30](bugs/L30.md)).
 
 ## The position after a hole
 

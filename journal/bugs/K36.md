@@ -1,8 +1,8 @@
 # K36: without a watermark, a loss is only overdue once the auditor has forgotten that the copy held the record
 
 - IDs: K36
-- Status: open, only where the gap table is at its key limit
-- Test: UnclaimedCopyTest.confirmsALossFromABackupWithFewerRoundsThanTheNewTable, VerdictTest.asksForAllReportsAgainIfItDroppedOneBeforeTheAssignment, SimulationTest.keepsEveryInvariantForEarlierFailures; expected to fail: FullTableLossTest.confirmsTheLossIfOtherGapsFillHalfOfTheTable
+- Status: fixed
+- Test: UnclaimedCopyTest.confirmsALossFromABackupWithFewerRoundsThanTheNewTable, VerdictTest.asksForAllReportsAgainIfItDroppedOneBeforeTheAssignment, SimulationTest.keepsEveryInvariantForEarlierFailures, FullTableLossTest
 
 Found by the simulation, seeds 414860, 543761 and 818188.
 
@@ -11,11 +11,10 @@ late. A new table also refused a backup with fewer rounds than its own. In the o
 was removed. It keeps no row for a removal then, since most are ordinary deletes.
 
 **Fix.** The monitor asks for all reports until the assignment is committed. A table that began empty yields to any
-whole backup of its store. The source agent recognizes the removal of a key's latest version itself (`LostKeys`), up to 64 keys
-beyond the key limit.
+whole backup of its store. The source agent itself recognizes the removal of any version that no delete follows (`LostKeys`), up to 64 keys
+beyond the key limit. It first did so only for a key's latest version, which left out a record with a pending update.
 
-**Limits.** Further removals from a full table, and those of a superseded version from a half-full one, are `record_overdue` after
-`gap_timeout`. So is a record that was first seen after the last backup of a lost disk ([K37](K37.md)), and wrong content that is removed
-before its insert is due: that may be a repair.
+**Limits.** The view-shard is `MISSING` by those 64 keys; further removals are beyond the table's stated limit. A record that was first seen after the last backup of a lost disk
+is `record_overdue` ([K37](K37.md)), and so is wrong content that is removed before its insert is due: that may be a repair.
 
-**Cost.** One more lookup per delete in a copy without a watermark.
+**Cost.** One more lookup per delete in a copy without a watermark, and up to 1,024 steps through the pending versions of a key that exists again.
