@@ -3,7 +3,7 @@
 - IDs: L19
 - Severity: A
 - Status: open, partly fixed
-- Test: ScrubCoverageTest.findsRowThatAnIndexLacksWithoutGrants, ScrubCoverageTest.reachesLastRowOfSecondaryIndexWithoutGrants, SecondaryIndexTest; expected to fail: ScrubCoverageTest.findsRowThatAnExpressionIndexLacksWithoutGrants
+- Test: ScrubCoverageTest.findsRowThatAnIndexLacksWithoutGrants, reachesLastRowOfSecondaryIndexWithoutGrants and keepsMissOfIndexAcrossRestartOfAgent, IndexLookupTest, SecondaryIndexTest; expected to fail: ScrubCoverageTest.findsRowThatAnIndexOnUserFunctionLacksWithoutGrants
 
 Listed by a model-run review of 04327ffc.
 
@@ -27,9 +27,17 @@ PostgreSQL has no hint, so the plan is read first. A wrong guess: that equality 
 adds about 60 and 25 ms. Its effect on write latency, and the cost with cold pages, were not measured. MySQL also needs a login for each pass, unless no table has a secondary index; the first version listed the
 indexes even then, which a test of the scrub's query count refused.
 
+**Second fix.**
+
+- The position in each index, and each miss, outlast the reader and the agent (`ResumableScrub`, in a checkpoint of its own). A miss is on disk within about 6 s.
+- PostgreSQL's expression and partial indexes are looked up if `pg_depend` shows that they use only built-in functions and types, or enums. The lookup has the `search_path` `pg_catalog`, so it runs no code of the table's owner.
+  It has the index's collation too; an index with another one than its column was skipped before.
+- A GIN index of an array, `jsonb` or `tsvector` must find each row by its own value, in slices of 4 pages. Hash and GIN indexes are also looked up when `amcheck` covers the B-trees, which had turned the lookups off.
+- `unchecked_detail` names the indexes that support no lookup, or whose last one failed. The cost of the new lookups on a large table was not measured.
+
 **What remains.**
 
-- One damaged entry among 2M rows with two indexes is reached within about 490 passes, or 5 hours. Damage to many entries is found sooner. A restart of the agent begins at the first row again, and forgets a miss.
-- Indexes on expressions, which would run the owner's functions with the agent's rights; partial, invisible, full-text, GIN and GiST indexes; those of an extension's types, for which the first version reported a miss in an intact `citext` index; and partitions without a `SELECT` of their own.
+- One damaged entry among 2M rows with two indexes is reached within about 490 passes, or 5 hours; a GIN index takes eight times as long. Damage to many entries is found sooner.
+- Never checked, and named in the verdict: indexes on a user's functions or an extension's types, GiST, SP-GiST and BRIN, partitions without a `SELECT` of their own, and MySQL's functional, full-text and spatial indexes.
 - On PostgreSQL, a value with more rows than its share of 20,000 fetches for the slice. A slice that takes over 1 s there, or 0.5 s on MySQL, is tried again at its next turn.
 - Entries in excess, and damage on disk under a cached page.

@@ -7,6 +7,7 @@ import dev.catchup.agent.copy.feed.CopyFeed;
 import dev.catchup.agent.migration.ReleasedBindings;
 import dev.catchup.core.report.Problem;
 import dev.catchup.spi.ShardId;
+import dev.catchup.spi.copy.ResumableScrub;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -25,6 +26,7 @@ final class StoreCheckpoints {
   private final CheckpointDirectory directory;
   private final IndexCheckpoint indexes;
   private final GapCheckpoint gaps;
+  private final ScrubCheckpoint scrubProgress;
 
   /** If present, it fills the indexes, which are then not saved. */
   private final @Nullable SharedCopy sharedCopy;
@@ -51,6 +53,10 @@ final class StoreCheckpoints {
             directory.openFileByBinding(
                 "gaps", ReleasedBindings.listGapBindings(identity, legacyFingerprint)),
             store);
+    scrubProgress =
+        new ScrubCheckpoint(
+            directory.openFileByBinding(
+                "scrub", identity.formatBinding(StateIdentity.Scope.GAP_FILE)));
   }
 
   /** Must precede the first read. Monitors need the saved findings even if the store is down. */
@@ -72,11 +78,12 @@ final class StoreCheckpoints {
       hasLoaded = true;
       indexes.resumeFeed(feed, scrub.map(CleanScrub::shards).orElse(Set.of()));
     }
-    if (feed.isOpen()) {
-      return scrub;
+    if (!feed.isOpen()) {
+      scrub = Optional.empty();
+      feed.openReader();
     }
-    feed.openReader();
-    return Optional.empty();
+    feed.findCapability(ResumableScrub.class).ifPresent(scrubProgress::resumeScrub);
+    return scrub;
   }
 
   void selectShards(Map<ShardId, CopyShard> shards) {
@@ -96,6 +103,7 @@ final class StoreCheckpoints {
 
   void continueWriting(CopyFeed feed) {
     gaps.writeIfDue(directory.getShortInterval());
+    scrubProgress.writeIfDue(directory.getShortInterval());
     if (sharedCopy == null) {
       indexes.continueWriting(feed, directory.computeInterval(), SLICE_TIMEOUT);
     }
@@ -113,6 +121,7 @@ final class StoreCheckpoints {
 
   void close() {
     gaps.close();
+    scrubProgress.close();
     indexes.close();
     if (sharedCopy != null) {
       sharedCopy.close();

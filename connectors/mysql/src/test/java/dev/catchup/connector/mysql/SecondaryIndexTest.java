@@ -6,6 +6,7 @@ import dev.catchup.connector.contract.copy.CopyFollower;
 import dev.catchup.projection.Hashers;
 import dev.catchup.projection.Projection;
 import dev.catchup.spi.copy.CopyCondition;
+import dev.catchup.spi.copy.ResumableScrub;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,10 @@ class SecondaryIndexTest {
   @BeforeEach
   void createFixture() throws Exception {
     fixture = new TableCopyFixture();
+    openFollower();
+  }
+
+  private void openFollower() throws Exception {
     follower =
         new CopyFollower(
             fixture.configureCopy(List.of()),
@@ -68,6 +73,13 @@ class SecondaryIndexTest {
             assertThat(scrubAndFindDamage().orElse(""))
                 .contains("the index i misses a row of app.t_0"));
     assertThat(scrubAndFindDamage()).isPresent();
+
+    String progress = ((ResumableScrub) follower.getReader()).getScrubProgress();
+    follower.close();
+    openFollower();
+    ((ResumableScrub) follower.getReader()).restoreScrubProgress(progress);
+    follower.readUntil(() -> assertThat(follower.getRecorder().getRows(0)).hasSize(10_000));
+    assertThat(scrubAndFindDamage()).as("after a restart").isPresent();
 
     fixture.server.executeSql("ALTER TABLE t_0 FORCE");
     follower.readUntil(() -> assertThat(scrubAndFindDamage()).isEmpty());

@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A server behind a proxy that stalls or rejects requests, for the connector contracts. */
@@ -37,6 +39,15 @@ final class ProxiedServer implements ServerProbe, AutoCloseable {
   /** Adds each request to {@code count}, until the result is closed. */
   Fault countRequests(AtomicInteger count) {
     return proxy.stallRequests(_ -> count.incrementAndGet() < 0);
+  }
+
+  /** Runs {@code action} before each request, until the result is closed. */
+  Fault runBeforeRequests(Callable<?> action) {
+    return proxy.stallRequests(
+        _ -> {
+          new FutureTask<>(action).run();
+          return false;
+        });
   }
 
   /** Delays each request that contains {@code text}, until the result is closed. */

@@ -8,21 +8,34 @@ import dev.catchup.connector.support.file.IndexRotation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Looks up some rows of a table through a secondary index, as a query of the application would. */
 record IndexLookups(Session session, Map<TableName, TableSchema> schemas)
-    implements IndexRotation.Store<IndexLookups.Index, byte[][]> {
-  record Index(TableName table, String name, List<String> columns) {
-    String describeDamage() {
+    implements IndexRotation.Store<IndexLookups.Index> {
+  /** {@code columns} has the empty string for a key part that no equality finds. */
+  record Index(TableName table, String name, List<String> columns) implements IndexRotation.Index {
+    @Override
+    public IndexRotation.IndexId id() {
+      return new IndexRotation.IndexId(table.toString(), name);
+    }
+
+    @Override
+    public boolean supportsLookups() {
+      return !columns.contains("");
+    }
+
+    @Override
+    public String describeDamage() {
       return "a lookup through the index %s misses a row of %s; run ALTER TABLE %s FORCE"
           .formatted(name, table, table.formatSql());
     }
@@ -33,10 +46,12 @@ record IndexLookups(Session session, Map<TableName, TableSchema> schemas)
   private static final String SELECT = "SELECT ";
 
   @Override
+  public Set<String> listTableNames() {
+    return schemas.keySet().stream().map(TableName::toString).collect(Collectors.toSet());
+  }
+
+  @Override
   public List<Index> listIndexes() throws IOException {
-    if (schemas.isEmpty()) {
-      return List.of();
-    }
     Map<Index, List<String>> columnsByIndex = new LinkedHashMap<>();
     for (List<String> row :
         session.queryRows(
@@ -46,9 +61,9 @@ record IndexLookups(Session session, Map<TableName, TableSchema> schemas)
                 .collect(
                     Collectors.joining(
                         ", ",
-                        "SELECT table_schema, table_name, index_name, column_name"
+                        "SELECT table_schema, table_name, index_name, IF(index_type = 'BTREE', column_name, '')"
                             + " FROM information_schema.statistics WHERE table_schema IN (",
-                        ") AND index_name <> 'PRIMARY' AND index_type = 'BTREE' AND is_visible = 'YES'"
+                        ") AND index_name <> 'PRIMARY' AND is_visible = 'YES'"
                             + " ORDER BY seq_in_index")))) {
       columnsByIndex
           .computeIfAbsent(
@@ -56,23 +71,20 @@ record IndexLookups(Session session, Map<TableName, TableSchema> schemas)
               _ -> new ArrayList<>())
           .add(row.get(3));
     }
-    // A functional key part has no column.
     return columnsByIndex.entrySet().stream()
-        .filter(
-            entry -> schemas.containsKey(entry.getKey().table()) && !entry.getValue().contains(""))
+        .filter(entry -> schemas.containsKey(entry.getKey().table()))
         .map(entry -> new Index(entry.getKey().table(), entry.getKey().name(), entry.getValue()))
         .toList();
   }
 
   @Override
-  public Optional<IndexRotation.Slice<byte[][]>> lookUpRows(Index index, byte @Nullable [][] start)
-      throws IOException {
+  public Optional<IndexRotation.Slice> lookUpRows(Index index, String start) throws IOException {
     TableSchema schema = schemas.get(index.table());
     if (schema == null) {
       return Optional.empty();
     }
-    byte[][] lastKey =
-        start == null || start.length != schema.keyParts().size() ? new byte[0][] : start;
+    byte[][] savedKey = parseKey(start);
+    byte[][] lastKey = savedKey.length == schema.keyParts().size() ? savedKey : new byte[0][];
     List<byte[][]> rows = new ArrayList<>();
     try {
       session.streamRows(
@@ -83,12 +95,12 @@ record IndexLookups(Session session, Map<TableName, TableSchema> schemas)
     }
     for (byte[][] row : rows) {
       if (row[0][0] == '0') {
-        return Optional.of(new IndexRotation.Slice<>(true, lastKey));
+        return Optional.of(new IndexRotation.Slice(true, formatKey(lastKey)));
       }
       lastKey = Arrays.copyOfRange(row, 1, row.length);
     }
     return Optional.of(
-        new IndexRotation.Slice<>(false, rows.size() < SLICE_ROW_COUNT ? null : lastKey));
+        new IndexRotation.Slice(false, rows.size() < SLICE_ROW_COUNT ? "" : formatKey(lastKey)));
   }
 
   /** InnoDB appends the primary key to each index, so a frequent value costs one descent too. */
@@ -108,5 +120,19 @@ record IndexLookups(Session session, Map<TableName, TableSchema> schemas)
             Session.quoteIdentifier(index.name()),
             condition,
             keys.formatPageQuery(lastKey, SLICE_ROW_COUNT).substring(SELECT.length()));
+  }
+
+  /** Each part has a prefix, since it may be empty. */
+  private static String formatKey(byte[][] parts) {
+    return Arrays.stream(parts)
+        .map(part -> "x" + HexFormat.of().formatHex(part))
+        .collect(Collectors.joining());
+  }
+
+  private static byte[][] parseKey(String text) {
+    return Arrays.stream(text.split("x", -1))
+        .skip(1)
+        .map(HexFormat.of()::parseHex)
+        .toArray(byte[][]::new);
   }
 }

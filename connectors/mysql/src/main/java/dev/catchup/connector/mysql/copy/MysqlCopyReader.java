@@ -28,8 +28,8 @@ import dev.catchup.spi.copy.CopyCondition;
 import dev.catchup.spi.copy.CopyReader;
 import dev.catchup.spi.copy.CopyShardSelection;
 import dev.catchup.spi.copy.RecordLookup;
+import dev.catchup.spi.copy.ResumableScrub;
 import dev.catchup.spi.copy.SchemaDependent;
-import dev.catchup.spi.copy.Scrub;
 import dev.catchup.spi.copy.Visibility;
 import dev.catchup.spi.copy.Watermark;
 import java.io.IOException;
@@ -58,19 +58,13 @@ final class MysqlCopyReader
     implements CopyReader,
         CopyShardSelection,
         SchemaDependent,
-        Scrub,
+        ResumableScrub,
         ConcurrentKeyListing,
         RecordLookup {
   private static final Logger LOGGER = LoggerFactory.getLogger(MysqlCopyReader.class);
   private static final Duration READ_INTERVAL = Duration.ofMillis(50);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
   private static final long ESTIMATED_ROW_BYTE_COUNT = 200;
-
-  private static final ScrubCoverage COVERAGE =
-      new ScrubCoverage(
-          ScrubCoverage.Check.UNCHECKED,
-          ScrubCoverage.Check.UNCHECKED,
-          "rows are read through the buffer pool, and each scrub looks up only some through the secondary indexes");
 
   private interface HeldLock extends AutoCloseable {
     @Override
@@ -88,7 +82,7 @@ final class MysqlCopyReader
   private final SurrogateKeyCheck surrogateKeys;
   private final Map<ShardId, Form> formsByShard = new HashMap<>();
   private final CopyScrub scrub;
-  private final IndexRotation<IndexLookups.Index, byte[][]> rotation = new IndexRotation<>();
+  private final IndexRotation<IndexLookups.Index> rotation = new IndexRotation<>();
 
   /** Fair, so that a poll and the scrub take turns. */
   private final Lock lock = new ReentrantLock(true);
@@ -165,9 +159,19 @@ final class MysqlCopyReader
           || slice.isStalled()
           || byteCount >= maxByteCount
           || Thread.currentThread().isInterrupted()) {
-        return new Step(byteCount, step.passByteCount(), step.isPassComplete(), COVERAGE);
+        return new Step(byteCount, step.passByteCount(), step.isPassComplete(), describeCoverage());
       }
     }
+  }
+
+  @Override
+  public String getScrubProgress() {
+    return rotation.getProgress();
+  }
+
+  @Override
+  public void restoreScrubProgress(String progress) {
+    rotation.restoreProgress(progress);
   }
 
   @Override
@@ -234,11 +238,11 @@ final class MysqlCopyReader
     Map<TableName, TableSchema> schemas = new HashMap<>();
     try (var _ = acquireLock()) {
       follower.getTables().stream()
-          .filter(FollowedTable::hasSecondaryIndex)
+          .filter(table -> table.hasSecondaryIndex() || findIndexDamage(table).isPresent())
           .flatMap(table -> table.findSchema().stream())
           .forEach(schema -> schemas.put(schema.name(), schema));
     }
-    if (schemas.isEmpty() && rotation.getDamagedIndexes().isEmpty()) {
+    if (schemas.isEmpty()) {
       return;
     }
     try (Session session = copy.openSession()) {
@@ -246,6 +250,20 @@ final class MysqlCopyReader
     } catch (IOException e) {
       LOGGER.warn("Cannot check the secondary indexes: {}", e.getMessage());
     }
+  }
+
+  private Optional<String> findIndexDamage(FollowedTable table) {
+    return rotation.hasDamage()
+        ? table.findSchema().flatMap(schema -> rotation.findDamage(schema.name().toString()))
+        : Optional.empty();
+  }
+
+  private ScrubCoverage describeCoverage() {
+    return new ScrubCoverage(
+        ScrubCoverage.Check.UNCHECKED,
+        ScrubCoverage.Check.UNCHECKED,
+        "rows are read through the buffer pool, and each scrub looks up only some through the secondary indexes"
+            + rotation.describeUncheckedIndexes());
   }
 
   private Visibility readChanges(CopyBatch batch) {
@@ -300,14 +318,9 @@ final class MysqlCopyReader
           shard.setWatermark(watermark);
           requireNonNull(watermarks).getTentativePosition().ifPresent(shard::setTentativeWatermark);
         }
-        rotation.getDamagedIndexes().stream()
-            .filter(
-                index ->
-                    table.findSchema().map(TableSchema::name).equals(Optional.of(index.table())))
-            .findFirst()
-            .ifPresent(
-                index ->
-                    shard.addCondition(new CopyCondition.StorageDamaged(index.describeDamage())));
+        findIndexDamage(table)
+            .map(CopyCondition.StorageDamaged::new)
+            .ifPresent(shard::addCondition);
       }
     }
   }

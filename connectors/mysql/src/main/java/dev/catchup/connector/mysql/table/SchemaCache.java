@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaCache {
   private record Entry(Session session, TableSchema schema, long definitionHash) {}
 
-  private static final Pattern SECONDARY_INDEX = Pattern.compile("\n  (UNIQUE )?KEY ");
+  private static final Pattern SECONDARY_INDEX =
+      Pattern.compile("\n  (UNIQUE |FULLTEXT |SPATIAL )?KEY ");
 
   private @Nullable Entry entry;
   private boolean hasSecondaryIndex;
 
-  /** Returns whether the last definition that was read has a B-tree besides the primary key. */
+  /** Returns whether the last definition that was read has an index besides the primary key. */
   public boolean hasSecondaryIndex() {
     return hasSecondaryIndex;
   }

@@ -3,10 +3,13 @@ package dev.catchup.connector.postgresql.copy;
 import dev.catchup.connector.postgresql.integrity.IntegrityScrub;
 import dev.catchup.connector.postgresql.scan.RowCursor;
 import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.server.LazyConnection;
+import dev.catchup.connector.postgresql.server.LockWatch;
 import dev.catchup.connector.support.pacing.ReadSizer;
 import dev.catchup.spi.copy.Scrub;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -16,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines one pass over the rows of each table of a copy, and then the checks of their pages and
@@ -41,9 +45,15 @@ final class CopyScrub {
   private final ReadSizer pageSizer =
       new ReadSizer(MIN_PAGE_CHECK_BYTE_COUNT, RowCursor.BULK_FETCH_BYTE_COUNT);
 
+  private final LazyConnection lockConnection;
+
+  /** Present from the first failure of a pass, after which no table waits for a lock. */
+  private @Nullable LockWatch lockWatch;
+
   private boolean hasReadRows;
 
-  CopyScrub(List<CopyTable> tables, IntegrityScrub integrity) {
+  CopyScrub(List<CopyTable> tables, IntegrityScrub integrity, LazyConnection.Opener opener) {
+    lockConnection = new LazyConnection(opener);
     this.tables = tables;
     this.integrity = integrity;
   }
@@ -60,6 +70,12 @@ final class CopyScrub {
     return step;
   }
 
+  /** May be called on any thread. */
+  void closeConnections() {
+    lockConnection.close();
+    integrity.close();
+  }
+
   private Scrub.Step runStep(long maxByteCount, int fetchByteCount) throws IOException {
     if (tables.stream().noneMatch(CopyTable::isFollowing)) {
       return waitForFeed();
@@ -72,7 +88,13 @@ final class CopyScrub {
     long byteCount = 0;
     Optional<String> tableName = integrity.findCurrentTable();
     if (tableName.isEmpty()) {
-      integrity.beginPass(tables.stream().map(table -> table.getLocation().name()).toList());
+      lockWatch = null;
+      lockConnection.close();
+      integrity.beginPass(
+          tables.stream()
+              .filter(table -> !table.hasScrubFailure())
+              .map(table -> table.getLocation().name())
+              .toList());
     } else {
       byteCount = checkIntegrity(tableName.get(), maxByteCount, fetchByteCount);
     }
@@ -126,13 +148,39 @@ final class CopyScrub {
 
   private Scrub.Step scrubTable(CopyTable table, long maxByteCount, int fetchByteCount)
       throws IOException {
+    if (table.hasScrubFailure() || trySkipLockedTable(table)) {
+      return new Scrub.Step(0, 0, true);
+    }
     // A table that keeps failing must not leave the others overdue. Alone, it is spared a new scan.
     Scrub.Step step = table.scrubTable(maxByteCount, fetchByteCount, tables.size() > 1);
     if (step == null) {
+      watchLocks();
       return new Scrub.Step(0, 0, true);
     }
     byteCountsByTable.put(table, step.passByteCount());
     return step;
+  }
+
+  private void watchLocks() throws IOException {
+    try {
+      lockWatch = new LockWatch(lockConnection.getConnection());
+    } catch (SQLException e) {
+      throw Database.convertException(e);
+    }
+  }
+
+  private boolean trySkipLockedTable(CopyTable table) throws IOException {
+    try {
+      boolean isLocked = lockWatch != null && lockWatch.isAnyLocked(table.getRelationOids());
+      if (isLocked) {
+        table.recordScrubFailure(new IOException(LockWatch.CAUSE));
+      }
+      return isLocked;
+    } catch (SQLException e) {
+      lockWatch = null;
+      lockConnection.close();
+      throw Database.convertException(e);
+    }
   }
 
   private Scrub.Step waitForFeed() {

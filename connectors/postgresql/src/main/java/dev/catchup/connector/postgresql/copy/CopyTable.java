@@ -95,6 +95,7 @@ final class CopyTable {
   private @Nullable Scan scan;
   private @Nullable IOException failure;
   private volatile @Nullable Feed feed;
+  private volatile Set<Long> relationOids = Set.of();
 
   /** Whether the scrub, or a change in the present read, needs another read. */
   private volatile boolean needsRead;
@@ -301,6 +302,7 @@ final class CopyTable {
       describedVersion = catalogVersion;
     }
     hasNewSourceSchemas = false;
+    relationOids = getFollower().getSchema().relations().oids();
     if (!getFeed().mapper().isCurrent(selector)) {
       throw new SnapshotRequiredException("the source's key or columns changed");
     }
@@ -321,7 +323,9 @@ final class CopyTable {
     TableSchema schema = follower.getSchema();
     var catalog = new ColumnCatalog(getSession().getConnection(), schema.getOid());
     Map<SourceSchema, Optional<String>> problemsBySchema = new HashMap<>();
-    isSteady = location.isListed() && progress.findProblem().isEmpty();
+    boolean isOutdated =
+        watermark.orElse(0) == Positions.BEFORE_FIRST && getProgress().awaitsWatermark();
+    isSteady = location.isListed() && progress.findProblem().isEmpty() && !isOutdated;
     for (int shard : shards) {
       SourceSchema source = selector.getSchema(shard);
       if (!problemsBySchema.containsKey(source)) {
@@ -340,6 +344,9 @@ final class CopyTable {
       Optional<String> problem = requireNonNull(problemsBySchema.get(source));
       isSteady &= problem.isEmpty() && watermark.orElse(Positions.MAX) >= source.position();
       watermark.ifPresent(position -> getShard(batch, shard).setWatermark(Watermark.of(position)));
+      if (isOutdated) {
+        getShard(batch, shard).addCondition(new CopyCondition.Outdated());
+      }
       isSteady &= mapper.getOversizedRows().isEmpty();
       mapper.getOversizedRows().addCondition(getShard(batch, shard));
       if (copy.numbersEqualRows(schema)) {
@@ -384,6 +391,17 @@ final class CopyTable {
     } finally {
       needsRead = true;
     }
+  }
+
+  /** Returns those of the last read. May be called on the scrub's thread. */
+  Set<Long> getRelationOids() {
+    return relationOids;
+  }
+
+  /** May be called on the scrub's thread. */
+  boolean hasScrubFailure() {
+    Feed current = feed;
+    return current == null || current.scrubFailure().get() != null;
   }
 
   /** Fails the next read. May be called on the scrub's thread. */

@@ -21,6 +21,7 @@ import dev.catchup.spi.copy.FieldStorage;
 import dev.catchup.spi.copy.KeyListing;
 import dev.catchup.spi.copy.PacedScrub;
 import dev.catchup.spi.copy.RecordLookup;
+import dev.catchup.spi.copy.ResumableScrub;
 import dev.catchup.spi.copy.SchemaDependent;
 import dev.catchup.spi.copy.Scrub;
 import dev.catchup.spi.copy.TypedStorage;
@@ -54,6 +55,7 @@ final class PostgresCopyReader
     implements CopyReader,
         CopyShardSelection,
         PacedScrub,
+        ResumableScrub,
         KeyListing,
         RecordLookup,
         SchemaDependent,
@@ -105,7 +107,7 @@ final class PostgresCopyReader
       Function<Set<ShardId>, List<CopyTable>> tableFactory) {
     this.watermarkSource = watermarkSource;
     this.tableFactory = tableFactory;
-    scrub = new CopyScrub(tables, integrity);
+    scrub = new CopyScrub(tables, integrity, this::openScrubConnection);
     addTables(shards);
   }
 
@@ -199,6 +201,16 @@ final class PostgresCopyReader
   }
 
   @Override
+  public String getScrubProgress() {
+    return integrity.getProgress();
+  }
+
+  @Override
+  public void restoreScrubProgress(String progress) {
+    integrity.restoreProgress(progress);
+  }
+
+  @Override
   public Duration estimateRescanDuration(long recordCount) {
     return Duration.ZERO;
   }
@@ -218,7 +230,7 @@ final class PostgresCopyReader
     idleTables.wakeAll();
     tables.forEach(CopyTable::stopFollowing);
     visibility.discardSamples();
-    integrity.close();
+    scrub.closeConnections();
     if (session != null) {
       session.close();
       session = null;

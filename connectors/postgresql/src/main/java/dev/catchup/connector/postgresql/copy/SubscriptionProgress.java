@@ -7,6 +7,7 @@ import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,6 +26,9 @@ final class SubscriptionProgress {
       "the subscription is not running, and its progress needs: GRANT EXECUTE ON FUNCTION"
           + " pg_show_replication_origin_status() TO the agent's role";
 
+  /** An asynchronous commit is flushed within 600 ms by default, but other WAL only within 15 s. */
+  private static final long FIRST_WATERMARK_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
   private String originName = "";
   private boolean isReady;
   private boolean hasReadyRelation;
@@ -35,6 +39,7 @@ final class SubscriptionProgress {
   private long reportedPosition = Positions.NONE;
   private long pendingPosition = Positions.NONE;
   private long pendingUntilPosition;
+  private long pendingNanos;
   private long watermark = Positions.BEFORE_FIRST;
 
   /** Reads the worker's status. Precedes the read of the server's status. */
@@ -102,6 +107,7 @@ final class SubscriptionProgress {
     reportedPosition = other.reportedPosition;
     pendingPosition = other.pendingPosition;
     pendingUntilPosition = other.pendingUntilPosition;
+    pendingNanos = other.pendingNanos;
     watermark = other.watermark;
   }
 
@@ -127,9 +133,16 @@ final class SubscriptionProgress {
     if (pendingPosition == Positions.NONE) {
       pendingPosition = reportedPosition;
       pendingUntilPosition = status.insertPosition();
+      pendingNanos = System.nanoTime();
       acceptPendingPosition(feed.getPosition());
     }
     return Math.max(watermark, feed.findOriginPosition(originName).orElse(watermark));
+  }
+
+  /** Returns whether the worker has reported progress that is about to become a watermark. */
+  boolean awaitsWatermark() {
+    return pendingPosition != Positions.NONE
+        && System.nanoTime() - pendingNanos < FIRST_WATERMARK_TIMEOUT_NANOS;
   }
 
   /** The origin also advances without a worker, or with one that ends between two reads. */

@@ -50,7 +50,7 @@ record CheckFunctions(
   }
 
   /** {@code unsupportedIndexes} have a type that amcheck cannot compare with its table. */
-  ScrubCoverage describeCoverage(List<StoredRelation> unsupportedIndexes) {
+  ScrubCoverage describeCoverage(List<StoredRelation> unsupportedIndexes, String lookupDetail) {
     StringJoiner detail = new StringJoiner("; ");
     if (!permitsPageCheck()) {
       detail.add(
@@ -59,12 +59,14 @@ record CheckFunctions(
     }
     if (indexFunction == null) {
       detail.add(
-          "without EXECUTE on bt_index_check, each scrub looks up only some rows through the indexes");
+          "without EXECUTE on bt_index_check, each scrub looks up only some rows through the indexes"
+              + lookupDetail);
     } else if (!unsupportedIndexes.isEmpty()) {
       StoredRelation index = unsupportedIndexes.getFirst();
       detail.add(
           "only B-tree indexes are checked, and %s is a %s index"
-              .formatted(index.name(), index.indexMethod()));
+                  .formatted(index.name(), index.indexMethod())
+              + lookupDetail);
     }
     return new ScrubCoverage(
         permitsPageCheck() ? Check.CHECKED : Check.UNCHECKED,

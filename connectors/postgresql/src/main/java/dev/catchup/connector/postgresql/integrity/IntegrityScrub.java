@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks what a scan of a copy's rows does not read: the checksums in its files, and its indexes,
  * as far as the role's privileges allow. See journal/postgresql-integrity-checks.md. Confined to
- * the scrub's thread, except for {@link #findDamage} and {@link #close}.
+ * the scrub's thread, except for {@link #findDamage}, {@link #getProgress} and {@link #close}.
  */
 public final class IntegrityScrub implements AutoCloseable {
   private final LazyConnection connection;
@@ -30,7 +30,7 @@ public final class IntegrityScrub implements AutoCloseable {
   private final Map<String, Long> byteCountsByTable = new HashMap<>();
   private final Deque<String> remainingTables = new ArrayDeque<>();
   private final List<StoredRelation> unsupportedIndexes = new ArrayList<>();
-  private final IndexRotation<IndexLookups.Index, Long> rotation = new IndexRotation<>();
+  private final IndexRotation<IndexLookups.Index> rotation = new IndexRotation<>();
   private CheckFunctions functions = CheckFunctions.NONE;
 
   /** The checks of the first remaining table; null until they are listed. */
@@ -44,17 +44,21 @@ public final class IntegrityScrub implements AutoCloseable {
   /** Returns the damage of a table, and the remedy, until a pass has ended without it. */
   public Optional<String> findDamage(String tableName) {
     return Optional.ofNullable(damageByTable.get(tableName))
-        .or(
-            () ->
-                rotation.getDamagedIndexes().stream()
-                    .filter(index -> index.tableName().equals(tableName))
-                    .findFirst()
-                    .map(IndexLookups.Index::describeDamage));
+        .or(() -> rotation.findDamage(tableName));
+  }
+
+  /** See {@link dev.catchup.spi.copy.ResumableScrub}. */
+  public String getProgress() {
+    return rotation.getProgress();
+  }
+
+  public void restoreProgress(String progress) {
+    rotation.restoreProgress(progress);
   }
 
   /** Returns what the last pass has covered. */
   public ScrubCoverage getCoverage() {
-    return functions.describeCoverage(unsupportedIndexes);
+    return functions.describeCoverage(unsupportedIndexes, rotation.describeUncheckedIndexes());
   }
 
   public long getPassByteCount() {
@@ -69,9 +73,8 @@ public final class IntegrityScrub implements AutoCloseable {
   public void beginPass(List<String> tableNames) throws IOException {
     try {
       functions = CheckFunctions.readFunctions(connection.getConnection());
-      if (functions.indexFunction() == null || !rotation.getDamagedIndexes().isEmpty()) {
-        rotation.runPass(new IndexLookups(connection.getConnection(), tableNames));
-      }
+      boolean skipsBtrees = functions.indexFunction() != null && !rotation.hasDamage();
+      rotation.runPass(new IndexLookups(connection.getConnection(), tableNames, skipsBtrees));
     } catch (SQLException e) {
       close();
       throw Database.convertException(e);

@@ -13,6 +13,9 @@ import java.util.Set;
  * them. One query serves all tables of a database. Not thread-safe.
  */
 public final class LockWatch {
+  public static final String CAUSE =
+      "another session holds or awaits an ACCESS EXCLUSIVE lock on it";
+
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A request that still waits blocks later readers too, and the planner locks every index. */
