@@ -14,7 +14,8 @@ public final class ScrubScopeCodec {
     ScrubScopeProto.Builder proto =
         ScrubScopeProto.newBuilder()
             .setDetail(coverage.detail())
-            .setSourcePeriodMillis(scope.sourcePeriodMillis());
+            .setSourcePeriodMillis(scope.sourcePeriodMillis())
+            .setSourceTimeMillis(scope.sourceTimeMillis());
     if (coverage.pages() != Check.UNSTATED) {
       proto.setArePagesChecked(coverage.pages() == Check.CHECKED);
     }
@@ -30,7 +31,8 @@ public final class ScrubScopeCodec {
             decodeCheck(proto.hasArePagesChecked(), proto.getArePagesChecked()),
             decodeCheck(proto.hasAreIndexesChecked(), proto.getAreIndexesChecked()),
             proto.getDetail()),
-        proto.getSourcePeriodMillis());
+        proto.getSourcePeriodMillis(),
+        proto.getSourceTimeMillis());
   }
 
   private static Check decodeCheck(boolean isStated, boolean isChecked) {

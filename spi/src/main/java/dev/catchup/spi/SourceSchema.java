@@ -171,4 +171,11 @@ public record SourceSchema(
   public Optional<Member> findMember(String name) {
     return members.stream().filter(member -> member.name().equals(name)).findFirst();
   }
+
+  /** Returns whether a key has a number that may be spelled in several ways, such as 1.50. */
+  public boolean hasUnscaledKey() {
+    return members.stream()
+        .anyMatch(
+            member -> keyNames.contains(member.name()) && member.type().matches("numeric(\\[])?"));
+  }
 }

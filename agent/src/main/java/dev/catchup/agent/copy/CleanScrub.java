@@ -57,7 +57,7 @@ record CleanScrub(Set<ShardId> shards, long startNanos, ScrubCoverage coverage) 
         .addAllShards(shards.stream().map(ShardId::toString).toList())
         .setWallMillis(environment.readWallMillis() - ageMillis)
         .setMonotonicNanos(startNanos)
-        .setScope(ScrubScopeCodec.encodeScope(new ScrubScope(coverage, 0)))
+        .setScope(ScrubScopeCodec.encodeScope(new ScrubScope(coverage, 0, 0)))
         .build();
   }
 

@@ -1,8 +1,6 @@
 package dev.catchup.agent.copy;
 
-import com.google.common.collect.Maps;
 import dev.catchup.agent.copy.audit.CopyShard;
-import dev.catchup.core.report.KeyNames;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.ShardId;
@@ -11,8 +9,8 @@ import dev.catchup.spi.copy.KeyListing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -98,9 +96,10 @@ final class KeyNamer {
   private Map<CopyShard, Set<KeyId>> listSearches() {
     Map<CopyShard, Set<KeyId>> keysByShard = new LinkedHashMap<>();
     for (CopyShard shard : store.getAudit().listShardsWithGaps()) {
-      List<KeyId> keys = shard.getTable().listKeysToSearch();
+      Set<KeyId> keys = new HashSet<>(shard.getTable().listKeysToSearch());
+      keys.addAll(shard.getGaps().getUnreadKeys().listKeysToSearch());
       if (!keys.isEmpty()) {
-        keysByShard.put(shard, Set.copyOf(keys));
+        keysByShard.put(shard, keys);
       }
     }
     return keysByShard;
@@ -108,9 +107,8 @@ final class KeyNamer {
 
   private void nameKeys(KeyFinder finder, CopyShard shard, Set<KeyId> keys) {
     try {
-      Map<KeyId, String> names =
-          Maps.transformValues(finder.findKeys(shard.getId(), keys), KeyNames::formatKey);
-      store.getLoop().runEvent(() -> shard.getGaps().recordKeyNames(keys, names));
+      Map<KeyId, byte[]> foundKeys = finder.findKeys(shard.getId(), keys);
+      store.getLoop().runEvent(() -> shard.getGaps().recordKeyNames(keys, foundKeys));
     } catch (IOException e) {
       // Closing the reader would cost a scan of the whole store; the next slice tries again.
       LOGGER.debug("Cannot list the keys of view {}", store.getHeader().getView(), e);

@@ -109,6 +109,7 @@ public final class ShardOutcome {
   private @Nullable Failure failure;
   private @Nullable ShownFailure shownFailure;
   private long sourceScrubPeriodMillis;
+  private long sourceScrubTimeMillis;
   private @Nullable List<Long> savedGroupIds;
   private @Nullable Membership membership;
 
@@ -186,12 +187,14 @@ public final class ShardOutcome {
     }
   }
 
-  /** See {@link ScrubScope#sourcePeriodMillis}. */
-  public synchronized void recordSourceScrubPeriod(long periodMillis) {
-    if (latest != null && periodMillis != sourceScrubPeriodMillis) {
+  /** See {@link ScrubScope}. */
+  public synchronized void recordSourceScrub(long periodMillis, long timeMillis) {
+    if (latest != null
+        && (periodMillis != sourceScrubPeriodMillis || timeMillis != sourceScrubTimeMillis)) {
       latest.requireWholeReport(environment.readNanos());
     }
     sourceScrubPeriodMillis = periodMillis;
+    sourceScrubTimeMillis = timeMillis;
   }
 
   public synchronized void recordFailure(Problem problem) {
@@ -361,7 +364,7 @@ public final class ShardOutcome {
         computeCheckedAgeMillis(latest.readTime),
         latest.findScrubProblem(schedule),
         collection.isNew(latest.backupNanos) ? latest.backup : null,
-        new ScrubScope(latest.readTime.coverage(), sourceScrubPeriodMillis),
+        new ScrubScope(latest.readTime.coverage(), sourceScrubPeriodMillis, sourceScrubTimeMillis),
         null);
   }
 

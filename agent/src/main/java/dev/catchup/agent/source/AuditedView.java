@@ -246,9 +246,14 @@ final class AuditedView implements ViewChecks {
                         evaluation,
                         FieldStorageCodec.decodeFields(request.getFieldsList())))
             : Optional.empty();
+    long watermark = evaluation.progress().watermark();
     return chainChecks(
         Optional.ofNullable(recordCheck)
-            .flatMap(check -> check.planCheck(shard, evaluation))
+            .flatMap(
+                check ->
+                    chainChecks(
+                        check.planUnreadKeyCheck(shard, request.getUnreadKeysList(), watermark),
+                        check.planCheck(shard, evaluation)))
             .map(task -> () -> task.get().map(SourceMessage.Refusal::new)),
         alternativeCheck);
   }

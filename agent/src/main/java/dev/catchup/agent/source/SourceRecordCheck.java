@@ -2,6 +2,7 @@ package dev.catchup.agent.source;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
@@ -17,6 +18,7 @@ import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.spi.JoinNode;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.ShardId;
+import dev.catchup.spi.SourceSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -55,9 +57,11 @@ final class SourceRecordCheck {
   private final Cache<ShardId, Boolean> delayedShards =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(30)).build();
   private final SourceReplica replica;
+  private final KeySpellingCheck spellingCheck;
 
   SourceRecordCheck(SourceReplica replica) {
     this.replica = replica;
+    spellingCheck = new KeySpellingCheck(replica);
   }
 
   /**
@@ -98,6 +102,36 @@ final class SourceRecordCheck {
     return check;
   }
 
+  /** Returns a blocking task for keys that only the copy has stated. Runs on the shard's loop. */
+  Optional<Supplier<Optional<Problem>>> planUnreadKeyCheck(
+      ShardState shard, List<ByteString> keys, long watermark) {
+    if (keys.isEmpty() || shard.getReadStatus().findProblem().isPresent()) {
+      return Optional.empty();
+    }
+    ShardId id = shard.getHandle().getId();
+    SetMultimap<ShardId, ByteString> keysByTable = LinkedHashMultimap.create();
+    keysByTable.putAll(id, Iterables.limit(keys, MAX_ROW_COUNT));
+    long minPosition = Math.min(watermark, shard.getHead().head());
+    boolean hasUnscaledKey =
+        shard.getSchema().findSchema().filter(SourceSchema::hasUnscaledKey).isPresent();
+    return Optional.of(
+        () ->
+            (hasUnscaledKey ? spellingCheck.findProblem(id, keys) : Optional.<Problem>empty())
+                .or(() -> compareRows(id, keysByTable, minPosition)));
+  }
+
+  private Optional<Problem> compareRows(
+      ShardId shard, SetMultimap<ShardId, ByteString> keysByTable, long minPosition) {
+    // A feed that stays late must not block the findings.
+    boolean waitsForFeed = delayedShards.getIfPresent(shard) == null;
+    Optional<Problem> problem =
+        new RowComparison(replica, minPosition).compareRows(keysByTable, waitsForFeed);
+    if (problem.isPresent() && problem.get().reason() == Reason.SOURCE_AGENT_BEHIND) {
+      delayedShards.put(shard, true);
+    }
+    return problem;
+  }
+
   private Optional<Supplier<Optional<Problem>>> planCheck(
       ShardState shard, Stream<StoredRecord> held, long watermark) {
     if (shard.getReadStatus().findProblem().isPresent()) {
@@ -128,14 +162,9 @@ final class SourceRecordCheck {
         ? Optional.empty()
         : Optional.of(
             () -> {
-              // A feed that stays late must not block the findings.
-              boolean waitsForFeed = delayedShards.getIfPresent(id) == null;
-              Optional<Problem> problem =
-                  new RowComparison(replica, minPosition).compareRows(keysByTable, waitsForFeed);
+              Optional<Problem> problem = compareRows(id, keysByTable, minPosition);
               if (problem.isEmpty()) {
                 sample.forEach(subject -> confirmedSubjects.put(subject, true));
-              } else if (problem.get().reason() == Reason.SOURCE_AGENT_BEHIND) {
-                delayedShards.put(id, true);
               }
               return problem;
             });

@@ -43,13 +43,15 @@ record OpenRound(
     return Math.max(0, TimeUnit.NANOSECONDS.toMillis(nanos));
   }
 
-  void sendMessage(ShardId shard, Phase.Open step, CopyMessage message, boolean isFlooded) {
+  void sendMessage(CopyShard copy, Phase.Open step, CopyMessage message, boolean isFlooded) {
+    ShardId shard = copy.getId();
     link.addRequest(
         read.getStartNanos(),
         createRequest(shard, step.id(), read.getSchemaFingerprint(shard))
             .setMessage(AuditCodec.encodeCopyMessage(message))
             .addAllFields(
                 FieldStorageCodec.encodeFields(read.fields().getOrDefault(shard, List.of())))
+            .addAllUnreadKeys(copy.getGaps().getUnreadKeys().listKeysToSend())
             .setIsUrgent(!isFlooded && (isUrgent || step.stepCount() > 0))
             .setReusesHead(isRepeat && step.stepCount() == 0)
             .build());

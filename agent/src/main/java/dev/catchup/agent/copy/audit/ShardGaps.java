@@ -2,6 +2,7 @@ package dev.catchup.agent.copy.audit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.catchup.agent.copy.MergeResult;
 import dev.catchup.agent.copy.ShardOutcome;
 import dev.catchup.agent.support.Environment;
@@ -13,6 +14,7 @@ import dev.catchup.core.gap.GapTable;
 import dev.catchup.core.gap.SavedGroup;
 import dev.catchup.core.gap.TableKeeper;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.KeyNames;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.protocol.FindingCodec;
@@ -33,6 +35,7 @@ public final class ShardGaps {
   private final TableKeeper keeper;
   private final ShardOutcome outcome;
   private final Environment environment;
+  private final UnreadKeys unreadKeys = new UnreadKeys();
   private Set<KeyId> repairCandidates = Set.of();
 
   public ShardGaps(TableKeeper keeper, ShardOutcome outcome, Environment environment) {
@@ -48,6 +51,10 @@ public final class ShardGaps {
 
   public ShardOutcome getOutcome() {
     return outcome;
+  }
+
+  public UnreadKeys getUnreadKeys() {
+    return unreadKeys;
   }
 
   /** Lists the keys that the last round of a shared copy would have removed from their findings. */
@@ -77,7 +84,9 @@ public final class ShardGaps {
   }
 
   /** Records what a scan of the copy found for {@link GapTable#listKeysToSearch}. */
-  public void recordKeyNames(Iterable<KeyId> keys, Map<KeyId, String> names) {
+  public void recordKeyNames(Set<KeyId> keys, Map<KeyId, byte[]> foundKeys) {
+    unreadKeys.recordSearch(keys, foundKeys);
+    Map<KeyId, String> names = Maps.transformValues(foundKeys, KeyNames::formatKey);
     keys.forEach(key -> getTable().recordSearch(key, names.get(key)));
     outcome.nameKeysOfResult(getTable());
   }
@@ -93,7 +102,11 @@ public final class ShardGaps {
     MergeResult merge = round.merge();
     Optional<AuditResult> result =
         merge == null
-            ? session.acceptEvaluation(getTable(), evaluation, policy, hasViewMatched)
+            ? session.acceptEvaluation(
+                getTable(),
+                unreadKeys.delayGaps(evaluation, getTable(), environment.readNanos()),
+                policy,
+                hasViewMatched)
             : applyMergedEvaluation(session, merge, evaluation, policy, hasViewMatched);
     result = result.map(evaluation::addHeldBackEntries);
     if (result.isPresent()) {

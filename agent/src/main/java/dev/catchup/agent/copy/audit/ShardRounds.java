@@ -210,6 +210,7 @@ final class ShardRounds {
   void openRound(CompletedRead read, Priority priority) {
     CopySession session = shard.getSession();
     GapTable table = shard.getTable();
+    shard.getGaps().getUnreadKeys().beginRound(session, read.endNanos());
     if (phase instanceof Phase.Suspecting(OpenRound last, boolean isRepeatable, long changeCount)
         && isRepeatable
         && changeCount == table.getChangeCount()
@@ -243,6 +244,7 @@ final class ShardRounds {
     if (reply.hasSchema()) {
       SourceSchema schema = SchemaCodec.decodeSchema(reply.getSchema());
       context.isSourceLog = schema.isLog();
+      shard.getGaps().getUnreadKeys().acceptSchema(schema);
       context.schemaConsumer.accept(shard.getId(), schema);
     }
     if (!(phase instanceof Phase.Open open)) {
@@ -250,7 +252,10 @@ final class ShardRounds {
       return;
     }
     if (reply.hasScrubPeriodMillis()) {
-      shard.getOutcome().recordSourceScrubPeriod(reply.getScrubPeriodMillis());
+      shard.getGaps().getUnreadKeys().enableLookups();
+      shard
+          .getOutcome()
+          .recordSourceScrub(reply.getScrubPeriodMillis(), reply.getScrubTimeMillis());
     }
     takeover.recordReply(reply, open, receivedNanos);
     long delayMillis = open.delayMillis();
@@ -396,7 +401,7 @@ final class ShardRounds {
 
   private void sendMessage(Phase.Open open, CopyMessage message) {
     setPhase(open);
-    open.round().sendMessage(shard.getId(), open, message, isFlooded());
+    open.round().sendMessage(shard, open, message, isFlooded());
   }
 
   /** Returns whether the view-shard may become idle. */

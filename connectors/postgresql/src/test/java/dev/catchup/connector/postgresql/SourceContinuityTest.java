@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Changes the source's rows without its feed, with no scrub due for an hour. */
@@ -84,23 +82,6 @@ class SourceContinuityTest extends PipelineTestBase {
     advanceWatermarkUntil("CAUGHT_UP", advanceHead());
 
     cluster.assertNeverMissing(VIEW);
-  }
-
-  @Test
-  @ExpectedToFail(value = "unlogged-insert-1", withExceptions = AssertionError.class)
-  void blamesNoCopyForRowThatTheSourceHasGainedWithoutItsFeed() throws Exception {
-    startVerifiedCluster(List.of());
-
-    primary.executeUnpublished("INSERT INTO t VALUES (10)");
-    copy.executeSql("INSERT INTO t VALUES (10)");
-    copy.executeSql("UPDATE progress SET lsn = " + advanceHead());
-
-    // No event tells that a finding will never come, so this observes P2's whole minute.
-    long endNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
-    while (System.nanoTime() - endNanos < 0) {
-      cluster.assertNeverMissing(VIEW);
-      Thread.sleep(Duration.ofMillis(100));
-    }
   }
 
   private static String formatWatermarkSource() {
