@@ -2,8 +2,8 @@
 
 - IDs: ddl-r6-1
 - Severity: C
-- Status: open, partly fixed
-- Test: AuditStreamTest.wakesIdleCallWhenTheHeadPassesAnUnloggedChange; UnloggedChangeCheckTest.judgesRecordThatMatchedOnAnotherSourceAgentAtThePositionOfTheChange (expected to fail)
+- Status: fixed
+- Test: UnloggedChangeCheckTest.judgesRecordThatMatchedOnAnotherSourceAgentAtThePositionOfTheChange, AuditStreamTest.wakesIdleCallWhenTheHeadPassesAnUnloggedChange
 
 Found by the model-run fault case `loss-after-ddl-wrong-row`, which failed in two of three runs on saturated cores. A column's type changes, the copy matches the
 changed source, a row is corrupted, and the source agent changes before the gap is confirmed. The key is then undecidable, and the view `UNKNOWN`. An absent row is found.
@@ -17,7 +17,7 @@ now has no rounds: a log of each evaluation showed none after a `CHECKPOINT` had
 
 **Not confirmed.** In the first failure the verdicts showed a verified position above the DDL's. It may have come from a renewal, which the gap table does not see.
 
-**Possible fix (untested).** Evaluate once more, instead of renewing, when the head first passes a change that the watermark has not passed. To cover a head that stays at the change,
-the gap table would have to keep the positions of the changes that the whole copy has matched.
+**Fix.** A round that began after the agent knew of the change, and that verifies the copy exactly at its position, reports the next position as covered. That tells the match from one before the DDL, without a new field in the gap table.
+It applies only under a stored watermark, whose next move discards it. An idle view-shard has one more round when the head reaches or passes a change.
 
-**Partial fix.** An idle view-shard now has one more round when the head first passes a change, within 10 s. A failover before that, or under a head that stays at the change, remains.
+A copy that no round has compared with the changed source has no match to keep; see [regressions-1](regressions-1.md).

@@ -12,6 +12,7 @@ import dev.catchup.core.round.SourceMessage;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.projection.SourcePaths;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import dev.catchup.spi.source.HeadCondition;
 import java.util.HashMap;
 import java.util.List;
@@ -71,11 +72,11 @@ final class UnloggedChangeCheck {
     changePositions = positionsByMember;
   }
 
-  /** Only a round at a head above a change lets {@link #extendCoverage} keep a match. */
+  /** Only a round at a head that has reached a change lets {@link #extendCoverage} keep a match. */
   boolean isChangePassed(long previousHead, long head) {
     return head > previousHead
         && changePositions.values().stream()
-            .anyMatch(position -> previousHead <= position && position < head);
+            .anyMatch(position -> previousHead <= position && position <= head);
   }
 
   /** Precedes the evaluation of {@code snapshot}. */
@@ -136,13 +137,18 @@ final class UnloggedChangeCheck {
     }
     List<Change> changes = listPendingChanges(evaluation.progress(), paths);
     long verifiedPosition = evaluation.progress().verifiedPosition();
-    if (changes.isEmpty()
-        || findCurrentRound(key) == null
-        || verifiedPosition <= findLastPosition(changes)) {
+    OpenRound round = findCurrentRound(key);
+    if (changes.isEmpty() || round == null || verifiedPosition < findLastPosition(changes)) {
       return reply;
     }
+    // The next position tells this match from one that preceded the DDL at the same head. It counts
+    // only until a stored watermark moves, whereas an inference would continue from it.
+    long coveredPosition =
+        round.watermark() == Positions.NONE
+            ? verifiedPosition
+            : Math.max(verifiedPosition, findLastPosition(changes) + 1);
     return evaluation.withKeys(
-        evaluation.keys().withCoveredPosition(verifiedPosition), evaluation.problem());
+        evaluation.keys().withCoveredPosition(coveredPosition), evaluation.problem());
   }
 
   /** Returns null if the round may have compared the copy with the source before a change. */

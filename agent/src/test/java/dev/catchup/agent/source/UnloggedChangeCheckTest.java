@@ -22,7 +22,6 @@ import dev.catchup.spi.source.HeadCondition;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The source's head is at 30, and DDL has changed it by position 20. */
 class UnloggedChangeCheckTest {
@@ -59,7 +58,6 @@ class UnloggedChangeCheckTest {
   }
 
   @Test
-  @ExpectedToFail(value = "ddl-r6-1", withExceptions = AssertionError.class)
   void judgesRecordThatMatchedOnAnotherSourceAgentAtThePositionOfTheChange() {
     check.setChangePositions(Map.of("column", HEAD));
     runRound();
