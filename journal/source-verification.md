@@ -12,7 +12,7 @@ had skipped a transaction, a peer's history that replaced a newer snapshot, and 
 | Read a gap's row from the source before the round reports it, and before a new session judges another agent's gaps | `SourceRecordCheck`, `RowComparison` | A row that no version from the copy's watermark on explains, at a head from after the lookup, withholds all heads until a pass has matched or replaced the state |
 | A re-read that finds other rows outdates the peers | `StateVerification` | The status has its age. A peer whose last full read began earlier verifies itself |
 | A peer's history extends a snapshot only if the records are equal | `RecordComparison` | Key by key, so that an undecodable version is no difference |
-| PostgreSQL: any catalog property that is not listed as harmless requires a verification | `CatalogFacts` | No head meanwhile, as after a rewrite |
+| PostgreSQL: any catalog property that is not listed as harmless requires a verification | `CatalogFacts` | No head meanwhile. After a plain rewrite, [heads go on](bugs/remainder-r8-6.md) |
 | MySQL: another UUID or start time of the server requires one | `FollowedTable.acceptServerRun` | Heads and findings go on, but the verdict is `scrub_overdue` |
 
 ## Options that were rejected
@@ -56,6 +56,6 @@ had skipped a transaction, a peer's history that replaced a newer snapshot, and 
 ## Limits
 
 - The sample can miss one false key among many true gaps.
-- A keyless row, and a key that the agent has never read ([unlogged-insert-1](bugs/unlogged-insert-1.md)), are not looked up.
-- A verification of a PostgreSQL table delays its findings, since it withholds the heads.
+- A keyless row is not looked up, and a key that the agent has never read only [after a scan of the copy](bugs/unlogged-insert-1.md).
+- A verification of a PostgreSQL table whose rows have probably changed delays its findings, since it withholds the heads.
 - With over 64 shards, a peer hears of a contradiction only within 30 rounds.

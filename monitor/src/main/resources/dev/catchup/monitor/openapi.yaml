@@ -483,6 +483,7 @@ components:
         indexes_checked: {type: boolean, description: Present where the check needs a privilege}
         unchecked_detail: {type: string}
         source_scrub_period_seconds: {$ref: '#/components/schemas/Seconds'}
+        source_scrubbed_at: {$ref: '#/components/schemas/Time'}
         findings: {type: array, items: {$ref: '#/components/schemas/Finding'}}
         unconfirmed_gaps: {type: array, items: {$ref: '#/components/schemas/UnconfirmedGap'}}
         late_entries:

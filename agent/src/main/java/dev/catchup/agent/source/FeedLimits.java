@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class FeedLimits {
   private @Nullable String scrubProblem;
   private @Nullable Duration scrubPeriod;
+  private long scrubTimeMillis;
   private final UnloggedChangeCheck changeCheck = new UnloggedChangeCheck();
 
   UnloggedChangeCheck getChangeCheck() {
@@ -25,6 +26,11 @@ final class FeedLimits {
 
   Optional<Duration> findScrubPeriod() {
     return Optional.ofNullable(scrubPeriod);
+  }
+
+  /** See {@link HeadCondition.Scrubbed#startTimeMillis}. */
+  long getScrubTimeMillis() {
+    return scrubTimeMillis;
   }
 
   /** Returns whether the scrub's problem differs from that of the previous head. */
@@ -38,6 +44,7 @@ final class FeedLimits {
     String previousProblem = scrubProblem;
     scrubProblem = scrubbed == null ? null : scrubbed.problem();
     scrubPeriod = scrubbed == null ? scrubPeriod : scrubbed.period();
+    scrubTimeMillis = scrubbed == null ? scrubTimeMillis : scrubbed.startTimeMillis();
     return !Objects.equals(scrubProblem, previousProblem);
   }
 

@@ -164,14 +164,22 @@ final class JoinInputs {
                   changePositions.merge(UnloggedChanges.ALL_MEMBERS, position, Math::max);
                 }
               });
-        } else if (condition instanceof HeadCondition.Scrubbed scrubbed
-            && (scrub == null || scrubbed.problem() != null)) {
-          scrub = scrubbed;
+        } else if (condition instanceof HeadCondition.Scrubbed scrubbed) {
+          scrub = scrub == null ? scrubbed : mergeScrubs(scrub, scrubbed);
         }
       }
     }
     UnloggedChanges changes = new UnloggedChanges(changePositions);
     return scrub == null ? List.of(changes) : List.of(changes, scrub);
+  }
+
+  private static HeadCondition.Scrubbed mergeScrubs(
+      HeadCondition.Scrubbed first, HeadCondition.Scrubbed second) {
+    HeadCondition.Scrubbed worse = second.problem() == null ? first : second;
+    return new HeadCondition.Scrubbed(
+        worse.period(),
+        worse.problem(),
+        Math.min(first.startTimeMillis(), second.startTimeMillis()));
   }
 
   private ShardState getState(String table) {

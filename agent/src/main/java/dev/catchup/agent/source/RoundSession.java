@@ -404,6 +404,7 @@ final class RoundSession {
     FeedLimits limits = shard.getSchema().getFeedLimits();
     RoundReply.Builder reply = RoundReply.newBuilder();
     limits.findScrubPeriod().ifPresent(period -> reply.setScrubPeriodMillis(period.toMillis()));
+    reply.setScrubTimeMillis(limits.getScrubTimeMillis());
     SourceMessage sent = limits.addScrubProblem(message);
     Optional<SourceSchema> schema = findOtherSchema(current);
     if (schema.isPresent()) {

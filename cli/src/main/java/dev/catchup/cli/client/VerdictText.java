@@ -106,6 +106,11 @@ final class VerdictText {
           "The source is re-read every %s, for changes that bypass its log."
               .formatted(formatSeconds(verdict.path("source_scrub_period_seconds"))));
     }
+    if (verdict.hasNonNull("source_scrubbed_at")) {
+      lines.add(
+          "Its last complete re-read began at %s."
+              .formatted(verdict.path("source_scrubbed_at").asString()));
+    }
     if (verdict.hasNonNull("throttle")) {
       lines.add(describeThrottle(verdict.path("throttle")));
     }

@@ -32,6 +32,12 @@ public sealed interface HeadCondition {
    *
    * @param period the time in which it means to finish a pass
    * @param problem the cause and the remedy if that is late or failing, so that no copy is verified
+   * @param startTimeMillis when the last complete pass or snapshot began; 0 if that is unknown
    */
-  record Scrubbed(Duration period, @Nullable String problem) implements HeadCondition {}
+  record Scrubbed(Duration period, @Nullable String problem, long startTimeMillis)
+      implements HeadCondition {
+    public Scrubbed(Duration period, @Nullable String problem) {
+      this(period, problem, 0);
+    }
+  }
 }

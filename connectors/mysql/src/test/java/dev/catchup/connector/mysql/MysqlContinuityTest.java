@@ -192,6 +192,37 @@ class MysqlContinuityTest extends SourceTestBase {
   }
 
   @Test
+  void findsUnloggedWriteToBusyTableLongBeforeItsScrub() throws Exception {
+    options.put("scrub_period", Duration.ofHours(1));
+    SourceRecorder.ShardState history = readToHead();
+    // This read samples the server's counters.
+    sink.readEntries(getReader(), Duration.ofSeconds(1));
+    server.executeUnlogged("DELETE FROM t WHERE id = 1");
+
+    await()
+        .pollInSameThread()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              server.executeSql("UPDATE t SET v = v + 1");
+              sink.readEntries(getReader(), Duration.ofSeconds(1));
+              return !sink.getShard(0).equals(history);
+            });
+    assertThat(readRecords()).containsOnlyKeys("2");
+  }
+
+  @Test
+  void statesStartOfLastCompleteRead() throws Exception {
+    options.put("scrub_period", Duration.ofHours(1));
+    long startMillis = System.currentTimeMillis();
+    long snapshotMillis = getScrubTimeMillis(readToHead());
+    assertThat(snapshotMillis).isBetween(startMillis, System.currentTimeMillis());
+
+    resumeReader(readToHead().getResumePoint());
+    await().pollInSameThread().until(() -> getScrubTimeMillis(readToHead()) > snapshotMillis);
+  }
+
+  @Test
   @ExpectedToFail(value = "L18", withExceptions = AssertionError.class)
   void statesNoHealthyHeadAfterUnloggedWriteToBusyTable() throws Exception {
     readToHead();
@@ -200,6 +231,10 @@ class MysqlContinuityTest extends SourceTestBase {
     server.executeSql("UPDATE t SET v = 1");
 
     assertThat(readRecords()).containsOnlyKeys("2");
+  }
+
+  private static long getScrubTimeMillis(SourceRecorder.ShardState shard) {
+    return ((HeadCondition.Scrubbed) shard.headConditions.getFirst()).startTimeMillis();
   }
 
   private static boolean hasScrubProblem(SourceRecorder.ShardState shard) {

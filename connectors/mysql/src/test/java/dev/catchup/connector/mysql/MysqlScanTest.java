@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.catchup.connector.mysql.server.Session;
+import dev.catchup.connector.support.pacing.ReadBudget;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +30,53 @@ class MysqlScanTest extends SourceTestBase {
     server.executeSql("ANALYZE TABLE t");
 
     assertReadsEachRowOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 9000})
+  void readsEachRowOnceIfEnumKeyHasManyLabels(int usedLabelCount) throws IOException {
+    server.executeSql(
+        IntStream.range(0, 12_000)
+            .mapToObj("'v%d'"::formatted)
+            .collect(
+                Collectors.joining(
+                    ", ",
+                    "CREATE TABLE t (kind enum(",
+                    "), id int, v int, PRIMARY KEY (kind, id))")),
+        "SET cte_max_recursion_depth = " + ROW_COUNT,
+        ("INSERT INTO t WITH RECURSIVE numbers (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM"
+                + " numbers WHERE i < %d) SELECT 1 + i %% %d, i, i FROM numbers")
+            .formatted(ROW_COUNT, usedLabelCount),
+        "ANALYZE TABLE t");
+
+    assertReadsEachRowOnce();
+  }
+
+  @Test
+  void completesSnapshotWhileLaterCommitsAwaitTheirAcknowledgement() throws Exception {
+    options.put(ReadBudget.OPTION_NAME, 1);
+    server.executeSql(
+        "CREATE TABLE t (id int PRIMARY KEY, v text)",
+        "INSERT INTO t WITH RECURSIVE numbers (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM"
+            + " numbers WHERE i < 1000) SELECT i, REPEAT('x', 4000) FROM numbers");
+    sink.readUntil(getReader(), () -> !sink.getShard(0).entries.isEmpty());
+    enableSemiSynchronousReplication();
+    try (ExecutorService executor = Executors.newCachedThreadPool();
+        Session writer = server.openSession()) {
+      try {
+        writer.queryRows("BEGIN");
+        writer.queryRows("UPDATE app.t SET v = 'new' WHERE id = 999");
+        writer.queryRows("DELETE FROM app.t WHERE id = 1000");
+        var _ = executor.submit(() -> writer.queryRows("COMMIT"));
+        waitForProcess("STATE LIKE 'Waiting for semi-sync ACK%'");
+
+        Map<String, String> records = readRecords();
+        assertThat(records).hasSize(999);
+        assertThat(records.get("999")).contains("new");
+      } finally {
+        disableSemiSynchronousReplication();
+      }
+    }
   }
 
   @Test
@@ -76,10 +127,7 @@ class MysqlScanTest extends SourceTestBase {
         "CREATE TABLE t (id int PRIMARY KEY)",
         "INSERT INTO t VALUES (1)",
         "CREATE TABLE u (id int AUTO_INCREMENT PRIMARY KEY)");
-    server.executeSql(
-        "INSTALL PLUGIN rpl_semi_sync_source SONAME 'semisync_source.so'",
-        "SET GLOBAL rpl_semi_sync_source_timeout = 600000",
-        "SET GLOBAL rpl_semi_sync_source_enabled = ON");
+    enableSemiSynchronousReplication();
     try (ExecutorService executor = Executors.newCachedThreadPool();
         Session writer = server.openSession()) {
       Future<?> read;
@@ -89,9 +137,7 @@ class MysqlScanTest extends SourceTestBase {
         read = executor.submit(this::readToHead);
         waitForProcess("INFO LIKE 'SELECT WAIT_FOR_EXECUTED_GTID_SET%'");
       } finally {
-        server.executeSql(
-            "SET GLOBAL rpl_semi_sync_source_enabled = OFF",
-            "UNINSTALL PLUGIN rpl_semi_sync_source");
+        disableSemiSynchronousReplication();
       }
       read.get();
     }
@@ -105,6 +151,18 @@ class MysqlScanTest extends SourceTestBase {
     fillEnumTable("tenant, kind, id");
 
     assertReadsEachRowOnce();
+  }
+
+  private void enableSemiSynchronousReplication() throws IOException {
+    server.executeSql(
+        "INSTALL PLUGIN rpl_semi_sync_source SONAME 'semisync_source.so'",
+        "SET GLOBAL rpl_semi_sync_source_timeout = 600000",
+        "SET GLOBAL rpl_semi_sync_source_enabled = ON");
+  }
+
+  private void disableSemiSynchronousReplication() throws IOException {
+    server.executeSql(
+        "SET GLOBAL rpl_semi_sync_source_enabled = OFF", "UNINSTALL PLUGIN rpl_semi_sync_source");
   }
 
   private void fillEnumTable(String key) throws IOException {

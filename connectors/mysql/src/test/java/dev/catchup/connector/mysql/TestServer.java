@@ -23,7 +23,7 @@ import java.util.Optional;
 
 /**
  * A MySQL server on loopback, from the programs that scripts/install-servers.sh installs. All test
- * classes share two, which end with the JVM.
+ * classes share three, which end with the JVM.
  */
 final class TestServer {
   static final String USER = "catchup";
@@ -50,6 +50,16 @@ final class TestServer {
   /** Returns the second server, as {@link #resetPrimary} does. */
   static TestServer resetSecondary() throws Exception {
     return getServers().get(1).resetState();
+  }
+
+  /** Returns the third server, as {@link #resetPrimary} does. It starts with the first call. */
+  static TestServer resetTertiary() throws Exception {
+    TestServer server = getServers().get(2);
+    if (server.process == null) {
+      server.startProcess();
+      server.createUser();
+    }
+    return server.resetState();
   }
 
   int getPort() {
@@ -182,7 +192,10 @@ final class TestServer {
     if (servers == null) {
       Path root = Files.createTempDirectory("catchup-mysql");
       List<TestServer> started =
-          List.of(new TestServer(root.resolve("1")), new TestServer(root.resolve("2")));
+          List.of(
+              new TestServer(root.resolve("1")),
+              new TestServer(root.resolve("2")),
+              new TestServer(root.resolve("3")));
       Runtime.getRuntime()
           .addShutdownHook(
               new Thread(
@@ -209,29 +222,39 @@ final class TestServer {
               "-addext",
               "subjectAltName=IP:127.0.0.1"));
       runCommand(root, started.getFirst().createCommand("--initialize-insecure"));
-      runCommand(root, List.of("cp", "-R", "1", "2"));
-      // The second server generates a UUID of its own.
-      Files.delete(root.resolve("2/auto.cnf"));
-      for (TestServer server : started) {
-        server.process =
-            new ProcessBuilder(server.createCommand("--gtid-mode=ON", "--enforce-gtid-consistency"))
-                .redirectErrorStream(true)
-                .redirectOutput(root.resolve(server.port + ".log").toFile())
-                .start();
+      for (String name : List.of("2", "3")) {
+        runCommand(root, List.of("cp", "-R", "1", name));
+        // Each server generates a UUID of its own.
+        Files.delete(root.resolve(name + "/auto.cnf"));
       }
-      for (TestServer server : started) {
-        server.session =
-            await()
-                .atMost(Duration.ofMinutes(3))
-                .ignoreExceptions()
-                .until(server::openSession, Objects::nonNull);
-        server.executeSql(
-            "CREATE USER %s IDENTIFIED BY '%s'".formatted(USER, PASSWORD),
-            "GRANT SELECT, REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO " + USER);
+      for (TestServer server : started.subList(0, 2)) {
+        server.startProcess();
+      }
+      for (TestServer server : started.subList(0, 2)) {
+        server.createUser();
       }
       servers = started;
     }
     return servers;
+  }
+
+  private void startProcess() throws IOException {
+    process =
+        new ProcessBuilder(createCommand("--gtid-mode=ON", "--enforce-gtid-consistency"))
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolveSibling(port + ".log").toFile())
+            .start();
+  }
+
+  private void createUser() throws IOException {
+    session =
+        await()
+            .atMost(Duration.ofMinutes(3))
+            .ignoreExceptions()
+            .until(this::openSession, Objects::nonNull);
+    executeSql(
+        "CREATE USER %s IDENTIFIED BY '%s'".formatted(USER, PASSWORD),
+        "GRANT SELECT, REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO " + USER);
   }
 
   private List<String> createCommand(String... arguments) {

@@ -49,7 +49,7 @@ class PacedReadTest extends PipelineTestBase {
           .isNotEmpty()
           .allMatch(detail -> detail.matches(".* \\d+% of table t; .*per_second=1 .*"));
 
-      primary.executeSql("VACUUM FULL t");
+      primary.executeSql("ALTER TABLE t ALTER a TYPE text USING a || ''");
       sink.readUntil(reader, () -> sink.progressDetails.getLast().contains("to verify it"));
       long head = readHead();
       sink.readUntil(

@@ -6,13 +6,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.contract.source.SourceRecorder;
 import dev.catchup.connector.postgresql.source.PostgresSource;
 import dev.catchup.connector.postgresql.source.PostgresSourceReader;
+import dev.catchup.spi.source.HeadCondition;
 import dev.catchup.spi.source.ResumePoint;
 import dev.catchup.spi.source.SourceReader;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A rewrite removes the initial values of added columns from the catalog. */
@@ -95,6 +101,59 @@ class RewriteTest extends PipelineTestBase {
     copy.executeSql("ALTER SUBSCRIPTION s ENABLE");
     cluster.waitUntilVerified(VIEW, primary);
     cluster.assertNeverMissing(VIEW);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"VACUUM FULL t | true", "ALTER TABLE t ALTER a TYPE text USING upper(a) | false"})
+  void statesHeadsDuringVerificationUnlessValuesWereConverted(String command, boolean statesHeads)
+      throws Exception {
+    assertHeadsDuringVerification(command, statesHeads);
+  }
+
+  @Test
+  @ExpectedToFail(value = "remainder-r8-6", withExceptions = AssertionError.class)
+  void statesHeadsDuringVerificationAfterChangeOfCatalog() throws Exception {
+    assertHeadsDuringVerification(
+        "CREATE SCHEMA other; ALTER TABLE t SET SCHEMA other; ALTER TABLE other.t SET SCHEMA public; DROP SCHEMA other",
+        true);
+  }
+
+  private static void assertHeadsDuringVerification(String command, boolean statesHeads)
+      throws Exception {
+    primary.executeSql(
+        "INSERT INTO t SELECT i, repeat('x', 1000) FROM generate_series(10, 3000) i");
+    PostgresSource source =
+        new PostgresConnector()
+            .configure(
+                new MapOptions(
+                    Map.of("url", primary.getUrl(), "table", "t", "bulk_read_mib_per_second", 1)),
+                1);
+    SourceRecorder sink = new SourceRecorder();
+    try (SourceReader reader = source.openReader("reader", listShards(0), Map.of())) {
+      sink.readToHead(reader, 0);
+
+      primary.executeSql(command);
+      // The budget lets each such read verify only a part.
+      boolean hasUnhealthyHead = false;
+      for (int read = 0; read < 5; read++) {
+        sink.readEntries(reader, Duration.ofMillis(100));
+        hasUnhealthyHead |= hasScrubProblem(sink.getShard(0));
+      }
+
+      assertThat(hasUnhealthyHead).isEqualTo(statesHeads);
+      if (statesHeads) {
+        sink.readUntil(reader, () -> !hasScrubProblem(sink.getShard(0)));
+      }
+    }
+  }
+
+  private static boolean hasScrubProblem(SourceRecorder.ShardState shard) {
+    return shard.headConditions.stream()
+        .anyMatch(
+            condition ->
+                condition instanceof HeadCondition.Scrubbed scrubbed && scrubbed.problem() != null);
   }
 
   private static PostgresSource configureSource() {

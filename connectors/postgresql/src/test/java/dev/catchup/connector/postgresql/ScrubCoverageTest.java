@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +116,33 @@ class ScrubCoverageTest extends PipelineTestBase {
   }
 
   @Test
+  void keepsMissOfIndexAcrossRestartOfAgent() throws Exception {
+    // The first pass of a new rotation ends before the last page.
+    replicateCommand("INSERT INTO t SELECT i, repeat('x', 1000) FROM generate_series(100, 2100) i");
+    copy.executeSql("VACUUM t");
+    String insert = "INSERT INTO t VALUES (10, repeat('x', 1500))";
+    primary.executeSql(insert);
+    insertWithoutIndexEntry(insert);
+    startAuditAsRole();
+    waitForDamage();
+
+    cluster.stopAgent("agent");
+    Instant restartTime = Instant.now();
+    cluster.startAgent("agent");
+
+    JsonNode verdict =
+        cluster.waitForVerdict(
+            VIEW,
+            each ->
+                each.hasNonNull("storage_checked_at")
+                    && Instant.parse(each.path("storage_checked_at").asString())
+                        .isAfter(restartTime)
+                    && (each.path("status").asString().equals("CAUGHT_UP")
+                        || each.path("reason").asString("").equals("copy_unreadable")));
+    assertThat(verdict.path("reason").asString("")).isEqualTo("copy_unreadable");
+  }
+
+  @Test
   void acceptsIndexOfTypeWithItsOwnEquality() throws Exception {
     copy.executeSql(
         "CREATE EXTENSION IF NOT EXISTS citext; ALTER TABLE t ADD c citext; CREATE INDEX ON t (a, c)",
@@ -126,10 +155,11 @@ class ScrubCoverageTest extends PipelineTestBase {
 
   @Test
   @ExpectedToFail(value = "L19", withExceptions = AssertionError.class)
-  void findsRowThatAnExpressionIndexLacksWithoutGrants() throws Exception {
+  void findsRowThatAnIndexOnUserFunctionLacksWithoutGrants() throws Exception {
     String setReady = "UPDATE pg_index SET indisready = %b WHERE indexrelid = 't_a'::regclass";
     copy.executeSql(
-        "CREATE INDEX t_a ON t (lower(a))",
+        "CREATE OR REPLACE FUNCTION fold_case(text) RETURNS text IMMUTABLE RETURN lower($1)",
+        "CREATE INDEX t_a ON t (fold_case(a))",
         setReady.formatted(false),
         "INSERT INTO t VALUES (10, 'A')",
         setReady.formatted(true));
@@ -141,6 +171,7 @@ class ScrubCoverageTest extends PipelineTestBase {
 
   @Test
   void statesInTheVerdictWhatIsChecked() throws Exception {
+    Instant startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     startAuditAsRole();
     JsonNode verdict = cluster.waitForVerdict(VIEW, each -> each.has("pages_checked"));
     assertThat(verdict.path("pages_checked").asBoolean()).isFalse();
@@ -158,6 +189,8 @@ class ScrubCoverageTest extends PipelineTestBase {
     assertThat(verdict.has("unchecked_detail")).isFalse();
     assertThat(cluster.waitUntilVerified(VIEW, primary).path("source_scrub_period_seconds").asInt())
         .isEqualTo(40);
+    assertThat(Instant.parse(verdict.path("source_scrubbed_at").asString()))
+        .isBetween(startTime, Instant.now());
   }
 
   @ParameterizedTest

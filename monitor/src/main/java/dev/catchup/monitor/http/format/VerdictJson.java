@@ -110,6 +110,8 @@ public final class VerdictJson {
     }
     if (scope.sourcePeriodMillis() > 0) {
       Json.writeSeconds(json, "source_scrub_period_seconds", scope.sourcePeriodMillis());
+      long timeMillis = scope.sourceTimeMillis();
+      Json.writeTime(json, "source_scrubbed_at", timeMillis > 0 ? timeMillis : -1);
     }
   }
 

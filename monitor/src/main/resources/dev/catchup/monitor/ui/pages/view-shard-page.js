@@ -3,7 +3,7 @@ import {exportKeys} from '../components/activities.js';
 import {renderLagChart, renderPositionBar} from '../components/charts.js';
 import {PAGE_SIZE, formatViewShard, renderFigures, renderFindingLink, renderHostLink, renderKeyLink, renderPager, renderStatus, renderTable} from '../components/elements.js';
 import {renderFindingsTable} from '../components/findings-table.js';
-import {formatCount, formatNumber, formatPosition, formatRange, formatSeconds, listCauseColumns} from '../components/format.js';
+import {formatCount, formatNumber, formatPosition, formatRange, formatSeconds, formatTime, listCauseColumns} from '../components/format.js';
 import {describeReason, renderReasonDetail} from '../components/reasons.js';
 import {html, nothing} from '../lit/lit-html.js';
 
@@ -104,8 +104,10 @@ function listFigures(verdict) {
       'Pages': formatCheck(verdict.pages_checked, verdict.unchecked_detail),
       'Indexes': formatCheck(verdict.indexes_checked, verdict.unchecked_detail),
     }),
-    ...('source_scrub_period_seconds' in verdict
-      && {'Source scrub period': formatSeconds(verdict.source_scrub_period_seconds)}),
+    ...('source_scrub_period_seconds' in verdict && {
+      'Source scrub period': formatSeconds(verdict.source_scrub_period_seconds),
+      'Source last re-read': verdict.source_scrubbed_at ? formatTime(verdict.source_scrubbed_at) : 'not yet',
+    }),
   };
 }
 

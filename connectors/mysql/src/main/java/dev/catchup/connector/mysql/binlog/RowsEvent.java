@@ -22,6 +22,11 @@ public record RowsEvent(int type, TableMap table, ByteBuffer body) {
   /** One change; {@code before} is null for an insert, and {@code after} for a delete. */
   public record Change(@Nullable Row before, @Nullable Row after) {}
 
+  /** Each row takes at least a byte. */
+  public int getMaxRowCount() {
+    return body.remaining();
+  }
+
   /** Throws if the event lacks a part of a row, or does not fit {@code schema}. */
   public List<Change> decodeChanges(TableSchema schema) throws IOException {
     if (type == PARTIAL_UPDATE) {

@@ -40,6 +40,8 @@ public final class GtidWatermark implements Closeable {
       new Backoff(Duration.ofMillis(250), Duration.ofSeconds(10), System::nanoTime);
   private final SourceOrder order = new SourceOrder();
   private final RelayProgress relay = new RelayProgress();
+  private final BinlogOrder binlogOrder;
+  private final UpstreamCheck upstreamCheck;
   private OptionalLong tentativePosition = OptionalLong.empty();
   private @Nullable List<String> unreadFileNames;
   private long nextTopologyCheckNanos = System.nanoTime();
@@ -59,6 +61,8 @@ public final class GtidWatermark implements Closeable {
     this.requiresBinlog = requiresBinlog;
     sql = query.sql();
     sourceHosts = new HostSelector(query.source(), true);
+    binlogOrder = new BinlogOrder(query.source());
+    upstreamCheck = new UpstreamCheck(query.source().hosts());
   }
 
   /** A failure leaves the copy's stream open. */
@@ -76,9 +80,15 @@ public final class GtidWatermark implements Closeable {
         // They may be the writes of a second primary.
         executed = GtidSet.parse(sourceHosts.readExecutedGtids(sourceHosts.checkOtherHosts()));
         extraGtids = applied.subtract(executed);
+        if (extraGtids.countOrigins() > probedGtids.countOrigins()) {
+          nextTopologyCheckNanos = startNanos;
+        }
         probedGtids = extraGtids;
       }
       if (extraGtids.countOrigins() > 0 && startNanos - nextTopologyCheckNanos >= 0) {
+        if (requiresBinlog && sql.equals(MysqlCopy.REPLAY_QUERY)) {
+          upstreamCheck.checkUpstream(copySession, sourceHosts.getSession(), applied, extraGtids);
+        }
         checkExtraGtids(copySession, extraGtids);
       }
       applied = addSkippedGtids(copySession, applied, executed);
@@ -98,9 +108,9 @@ public final class GtidWatermark implements Closeable {
               ? OptionalLong.of(
                   order.countAppliedPrefix(applied.addSkippedGtids(executed, applied)))
               : OptionalLong.empty();
-      return Watermark.of(order.countAppliedPrefix(applied));
+      return Watermark.of(countAppliedPrefix(applied));
     } catch (IOException e) {
-      sourceHosts.close();
+      close();
       unreadFileNames = null;
       throw backoff.recordFailure(startNanos, e);
     }
@@ -117,6 +127,18 @@ public final class GtidWatermark implements Closeable {
   @Override
   public void close() {
     sourceHosts.close();
+    binlogOrder.close();
+  }
+
+  private long countAppliedPrefix(GtidSet applied) throws IOException {
+    long count = order.countAppliedPrefix(applied);
+    Optional<SourceOrder.Range> range = order.findUnorderedRange(applied);
+    if (range.isEmpty() || !requiresBinlog) {
+      binlogOrder.close();
+      return count;
+    }
+    return Math.max(
+        count, binlogOrder.countAppliedPrefix(sourceHosts.getSession(), range.get(), applied));
   }
 
   /** Each file of the binlog starts with the set that the source had then. */

@@ -16,8 +16,8 @@ final class RelayProgress {
   private static final int RECEIVED_OFFSET_INDEX = 6;
   private static final int APPLIED_FILE_INDEX = 9;
   private static final int APPLIED_OFFSET_INDEX = 21;
-  private static final int SOURCE_UUID_INDEX = 40;
-  private static final int RETRIEVED_GTIDS_INDEX = 51;
+  static final int SOURCE_UUID_INDEX = 40;
+  static final int RETRIEVED_GTIDS_INDEX = 51;
 
   /** The number that ends a file's name can gain a digit. */
   private static final Comparator<Offset> ORDER =

@@ -3,6 +3,7 @@ package dev.catchup.connector.mysql.copy;
 import dev.catchup.connector.mysql.binlog.GtidSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -10,6 +11,9 @@ import java.util.stream.IntStream;
  * origin, and a copy can have one early, as when its errant transaction is added to the source.
  */
 final class SourceOrder {
+  /** The transactions between two sets that the source has had. */
+  record Range(GtidSet start, GtidSet end) {}
+
   private static final int MAX_PREFIX_COUNT = 1024;
 
   /** Sets that the source has had, in ascending order. The first one is empty. */
@@ -50,12 +54,22 @@ final class SourceOrder {
 
   /** Returns a position through which {@code applied} has every transaction of the source. */
   long countAppliedPrefix(GtidSet applied) {
+    Range range = findRange(applied);
+    return range.start().countGtids()
+        + range.end().subtract(range.start()).countAppliedPrefix(applied);
+  }
+
+  /** Returns the range in which {@code applied} ends, if that has several origins. */
+  Optional<Range> findUnorderedRange(GtidSet applied) {
+    return Optional.of(findRange(applied))
+        .filter(range -> range.end().subtract(range.start()).countOrigins() > 1);
+  }
+
+  private Range findRange(GtidSet applied) {
     int index = prefixes.size() - 1;
     while (!applied.containsAll(prefixes.get(index))) {
       index--;
     }
-    GtidSet contained = prefixes.get(index);
-    GtidSet next = prefixes.get(Math.min(index + 1, prefixes.size() - 1));
-    return contained.countGtids() + next.subtract(contained).countAppliedPrefix(applied);
+    return new Range(prefixes.get(index), prefixes.get(Math.min(index + 1, prefixes.size() - 1)));
   }
 }

@@ -43,9 +43,6 @@ public final class FollowedTable {
     EXACT
   }
 
-  /** The first {@code changeCount} changes of a transaction, which have been delivered. */
-  private record TransactionPart(TransactionStart start, long position, long changeCount) {}
-
   private static final String SERVER_CHANGE = "the primary has changed or restarted";
   private static final String LOST_TRANSACTION =
       "the binlog lacks a transaction that was read in part";
@@ -59,6 +56,7 @@ public final class FollowedTable {
   private final TableName name;
   private final Backoff backoff = new Backoff();
   private final SchemaCache schemaCache = new SchemaCache();
+  private final RepeatedChanges repeated = new RepeatedChanges();
   private State state = State.INVALID;
   private String cause = "it has not been read yet";
   private String historySuffix = "";
@@ -67,6 +65,7 @@ public final class FollowedTable {
   private long checksum;
   private @Nullable TableScan scan;
   private long verifiedNanos = System.nanoTime();
+  private long verifiedTimeMillis;
   private long byteCount;
   private long exactNanos = System.nanoTime();
 
@@ -83,11 +82,10 @@ public final class FollowedTable {
   private boolean areRowsRejected;
   private boolean hasContradiction;
 
-  /** The last transaction with changes of this table, as far as the present stream has shown it. */
-  private @Nullable TransactionPart streamedPart;
+  /** The last DDL that may concern the table is at or below this position. */
+  private long definitionPosition = Long.MAX_VALUE;
 
-  /** What an earlier stream has delivered of the transaction in which it ended. */
-  private @Nullable TransactionPart repeatedPart;
+  private long changePosition;
 
   /** Set until the binlog has reached this point. The table ignores the events through it. */
   private @Nullable LogPoint resumePoint;
@@ -143,6 +141,11 @@ public final class FollowedTable {
     return verifiedNanos;
   }
 
+  /** Like {@link #getVerifiedNanos}, on the wall clock; 0 if this reader has had no pass. */
+  public long getVerifiedTimeMillis() {
+    return verifiedTimeMillis;
+  }
+
   /** Changes with each logged change of the rows. */
   public long getChecksum() {
     return checksum;
@@ -154,7 +157,7 @@ public final class FollowedTable {
   }
 
   public boolean isExact() {
-    return state == State.EXACT && schema != null && resumePoint == null && repeatedPart == null;
+    return state == State.EXACT && schema != null && resumePoint == null && !repeated.isPending();
   }
 
   public boolean isResumingOrExact() {
@@ -221,7 +224,8 @@ public final class FollowedTable {
     state = State.INVALID;
     verificationCause = null;
     areRowsRejected = false;
-    repeatedPart = null;
+    repeated.clear();
+    definitionPosition = Long.MAX_VALUE;
     scan = null;
     schema = null;
   }
@@ -229,7 +233,7 @@ public final class FollowedTable {
   /** Returns whether the scrub has pages left to read. */
   public boolean startScrub() {
     if (scan == null && isExact()) {
-      scan = new TableScan(requireNonNull(schema), subset);
+      scan = new TableScan(requireNonNull(schema), subset, changePosition);
     }
     return hasScrubPages();
   }
@@ -269,10 +273,7 @@ public final class FollowedTable {
 
   /** The stream has ended inside the last transaction that has changed this table. */
   void abortTransaction() {
-    if (repeatedPart == null && state == State.EXACT) {
-      repeatedPart = streamedPart;
-    }
-    streamedPart = null;
+    repeated.abortTransaction(state == State.EXACT);
   }
 
   /**
@@ -333,7 +334,12 @@ public final class FollowedTable {
     return state == State.SNAPSHOT || (verificationCause != null && scan != null);
   }
 
-  /** Returns the bytes that it read. Every transaction through {@code position} must be visible. */
+  /** Returns the position through which each transaction must be visible before the next page. */
+  long getRequiredPosition() {
+    return Math.max(definitionPosition, scan == null ? 0 : scan.getRequiredPosition());
+  }
+
+  /** Begins the snapshot, or else reads its next page and returns the size of that. */
   long readSnapshotPage(Session session, long position, RowSink sink) throws IOException {
     long startNanos = System.nanoTime();
     try {
@@ -344,9 +350,10 @@ public final class FollowedTable {
         }
         schema = newSchema;
         schemaHash = newSchema.computeHash();
-        scan = new TableScan(newSchema, subset);
+        scan = new TableScan(newSchema, subset, changePosition);
         state = State.SNAPSHOT;
         sink.beginSnapshot(this, newSchema, position);
+        return 0;
       }
     } catch (ConfigurationMismatchException | ServerException e) {
       backoff.recordFailure(startNanos, e);
@@ -371,7 +378,6 @@ public final class FollowedTable {
 
   long readPage(Session session, Consumer<Row> consumer) throws IOException {
     long startNanos = System.nanoTime();
-    startScrub();
     TableScan current = requireNonNull(scan);
     if (current.pages.getRowCount() == 0) {
       boolean wasExact = state == State.EXACT;
@@ -383,7 +389,7 @@ public final class FollowedTable {
       }
     }
     try {
-      return current.pages.readPage(session, consumer.andThen(current::putRow));
+      return current.readPage(session, consumer);
     } catch (ServerException e) {
       backoff.recordFailure(startNanos, e);
       // These states mean an unknown table or column, as after DDL that the binlog omits.
@@ -401,7 +407,8 @@ public final class FollowedTable {
 
   /** The binlog has been read to an end that was requested after the last page. */
   void completeScan(long position, RowSink sink) {
-    if (repeatedPart != null) {
+    definitionPosition = Math.min(definitionPosition, position);
+    if (repeated.isPending()) {
       invalidateRows(LOST_TRANSACTION);
     }
     TableScan completed = scan;
@@ -411,6 +418,7 @@ public final class FollowedTable {
     scan = null;
     byteCount = completed.pages.getByteCount();
     verifiedNanos = completed.startNanos;
+    verifiedTimeMillis = completed.startTimeMillis;
     if (state == State.SNAPSHOT) {
       state = State.EXACT;
       exactNanos = System.nanoTime();
@@ -424,30 +432,31 @@ public final class FollowedTable {
     areRowsRejected = false;
   }
 
-  void applyRows(RowsEvent event, TransactionStart start, long position, RowSink sink) {
-    if (repeatedPart != null
-        && !(repeatedPart.start().equals(start) && repeatedPart.position() == position)) {
+  /** Returns the number of rows in {@code event}, or else an upper bound. */
+  int applyRows(RowsEvent event, TransactionStart start, long position, RowSink sink) {
+    changePosition = position;
+    if (repeated.awaitsOtherTransaction(start, position)) {
       invalidateRows(LOST_TRANSACTION);
     }
     if (schema == null) {
-      return;
+      return event.getMaxRowCount();
     }
     List<RowsEvent.Change> changes;
     try {
       changes = event.decodeChanges(schema);
     } catch (IOException e) {
       invalidateRows(String.valueOf(e.getMessage()));
-      return;
+      return event.getMaxRowCount();
     }
     long commitTimeMillis = start.commitMicros() / 1000;
-    for (RowsEvent.Change change : selectNewChanges(changes, start, position)) {
+    for (RowsEvent.Change change : repeated.selectNewChanges(changes, start, position)) {
       Row before = selectRow(change.before());
       Row after = selectRow(change.after());
       checksum +=
           (after == null ? 0 : after.hashDocument()) - (before == null ? 0 : before.hashDocument());
       if (before != null && (after == null || !Arrays.equals(before.key(), after.key()))) {
         if (scan != null) {
-          scan.deleteRow(before);
+          scan.deleteRow(before, position);
         }
         if (after != null) {
           sink.beginKeyUpdate(this);
@@ -461,22 +470,7 @@ public final class FollowedTable {
         sink.putRow(this, position, after.key(), after.document(), commitTimeMillis);
       }
     }
-  }
-
-  /** Omits the changes that an earlier stream has delivered. */
-  private List<RowsEvent.Change> selectNewChanges(
-      List<RowsEvent.Change> changes, TransactionStart start, long position) {
-    long earlierCount =
-        streamedPart != null && streamedPart.start().equals(start) ? streamedPart.changeCount() : 0;
-    streamedPart = new TransactionPart(start, position, earlierCount + changes.size());
-    if (repeatedPart == null) {
-      return changes;
-    }
-    long repeatedCount = repeatedPart.changeCount() - earlierCount;
-    if (repeatedCount <= changes.size()) {
-      repeatedPart = null;
-    }
-    return changes.subList(Math.clamp(repeatedCount, 0, changes.size()), changes.size());
+    return changes.size();
   }
 
   private void requireVerification(String newCause) {

@@ -36,8 +36,6 @@ public final class ServerFollower implements Closeable {
   /** Bounds the time for which pages delay the next head. */
   private static final long SCAN_SLICE_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final double VISIBILITY_TIMEOUT_SECONDS = 0.5;
-
   private static final long SETTINGS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Each snapshot in progress holds a hash of each of its rows. */
@@ -48,6 +46,7 @@ public final class ServerFollower implements Closeable {
     final Session session;
     final BinlogStream stream;
     final TransactionRouter router;
+    final CommitVisibility visibility;
     final String resetCount;
     final String serverRun;
     GtidSet executed;
@@ -68,6 +67,7 @@ public final class ServerFollower implements Closeable {
       this.session = session;
       this.stream = stream;
       this.router = router;
+      visibility = new CommitVisibility(router);
       this.executed = executed;
     }
   }
@@ -79,6 +79,7 @@ public final class ServerFollower implements Closeable {
   private final Map<ShardId, FollowedTable> tables = new TreeMap<>();
   private final Backoff backoff =
       new Backoff(Duration.ofMillis(250), Duration.ofSeconds(10), System::nanoTime);
+  private long maxLoggedRowCount;
   private @Nullable Feed feed;
 
   public ServerFollower(
@@ -134,6 +135,11 @@ public final class ServerFollower implements Closeable {
   /** Valid after {@link #readToEnd} has returned true. */
   public LogPoint createPoint() {
     return requireNonNull(feed).router.createPoint();
+  }
+
+  /** Returns an upper bound of the rows that all streams have changed, in any table. */
+  public long getMaxLoggedRowCount() {
+    return maxLoggedRowCount;
   }
 
   /** Connects if necessary. A failure closes the connections, and delays the next attempt. */
@@ -204,15 +210,16 @@ public final class ServerFollower implements Closeable {
     }
     runOperation(
         session -> {
-          if (!waitUntilPositionVisible(session)) {
-            return false;
-          }
           long deadlineNanos = System.nanoTime() + SCAN_SLICE_NANOS;
           // The first page is exempt from the deadline, so that a slow server still makes progress.
           boolean isFirst = true;
           for (FollowedTable table = chooseTable(scrubbed);
               table != null && waitForBudget(deadlineNanos, isFirst);
               table = chooseTable(scrubbed)) {
+            table.startScrub();
+            if (!waitUntilVisible(session, table)) {
+              return false;
+            }
             budget.chargeBytes(
                 table.isExact()
                     ? table.readPage(session, _ -> {})
@@ -237,7 +244,7 @@ public final class ServerFollower implements Closeable {
           }
           return table.findFailure().isEmpty()
                   && table.hasScrubPages()
-                  && waitUntilPositionVisible(session)
+                  && waitUntilVisible(session, table)
               ? table.readPage(session, _ -> {})
               : 0L;
         });
@@ -299,7 +306,7 @@ public final class ServerFollower implements Closeable {
     return new Feed(
         session,
         stream,
-        new TransactionRouter(start, tables.values()),
+        new TransactionRouter(start, tables.values(), count -> maxLoggedRowCount += count),
         executed,
         resetCount,
         serverRun);
@@ -381,22 +388,10 @@ public final class ServerFollower implements Closeable {
     return new IOException(cause);
   }
 
-  /**
-   * A transaction is in the binlog before its rows are visible, and in gtid_executed after that.
-   * Under semi-synchronous replication the newest one is hardly ever visible, so a retry at a later
-   * position would not help. Returns false on timeout.
-   */
-  private boolean waitUntilPositionVisible(Session session) throws IOException {
+  private boolean waitUntilVisible(Session session, FollowedTable table) throws IOException {
     Feed current = requireNonNull(feed);
-    return !current.router.hasOpenTransaction()
-        && (current.executed.containsAll(current.router.getGtids())
-            || session
-                .queryRows(
-                    "SELECT WAIT_FOR_EXECUTED_GTID_SET('%s', %s)"
-                        .formatted(current.router.getGtids(), VISIBILITY_TIMEOUT_SECONDS))
-                .getFirst()
-                .getFirst()
-                .equals("0"));
+    return current.visibility.waitUntilVisible(
+        session, current.executed, table.getRequiredPosition());
   }
 
   private @Nullable FollowedTable chooseTable(@Nullable FollowedTable scrubbed) {

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +26,16 @@ final class TransactionRouter {
   private final Map<TableName, List<FollowedTable>> tablesByName = new HashMap<>();
   private final List<FollowedTable> resumingTables = new ArrayList<>();
   private final GtidSet gtids;
+  private final IntConsumer rowCounter;
   private long position;
   private @Nullable TransactionStart last;
   private @Nullable TransactionStart open;
   private final Set<FollowedTable> changedTables = new HashSet<>();
   private boolean isXa;
 
-  /** Takes ownership of {@code start}. */
-  TransactionRouter(GtidSet start, Collection<FollowedTable> tables) {
+  /** Takes ownership of {@code start}. {@code rowCounter} gets a bound of each event's rows. */
+  TransactionRouter(GtidSet start, Collection<FollowedTable> tables, IntConsumer rowCounter) {
+    this.rowCounter = rowCounter;
     gtids = start;
     position = start.countGtids();
     tables.forEach(this::addTable);
@@ -120,14 +123,16 @@ final class TransactionRouter {
       @Override
       public void acceptRows(RowsEvent event) {
         TableName name = event.table().name();
+        int rowCount = event.getMaxRowCount();
         for (FollowedTable table : tablesByName.getOrDefault(name.foldCase(), List.of())) {
           // The schema has the server's own spelling of the name.
           boolean isNamed = table.findSchema().map(TableSchema::name).orElse(name).equals(name);
           if (isNamed && !isXa && table.getResumePoint() == null) {
             changedTables.add(table);
-            table.applyRows(event, requireNonNull(open), position + 1, sink);
+            rowCount = table.applyRows(event, requireNonNull(open), position + 1, sink);
           }
         }
+        rowCounter.accept(rowCount);
       }
 
       @Override

@@ -56,7 +56,9 @@ public final class Session implements Closeable {
       "SET NAMES utf8mb4, character_set_results = NULL, time_zone = '+00:00', autocommit = 1,"
           + " sql_mode = 'ALLOW_INVALID_DATES', sql_select_limit = 18446744073709551615,"
           + " lock_wait_timeout = 1, net_write_timeout = 3600, sql_quote_show_create = 1,"
-          + " transaction_isolation = 'READ-COMMITTED'";
+          + " transaction_isolation = 'READ-COMMITTED',"
+          // A page's query has a range for each label of an ENUM in the key, of up to 65,535.
+          + " range_optimizer_max_mem_size = 67108864";
 
   private final HostAndPort host;
   private final int version;

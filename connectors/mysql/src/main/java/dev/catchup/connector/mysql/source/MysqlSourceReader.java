@@ -31,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -44,7 +45,7 @@ final class MysqlSourceReader implements SourceReader, ShardSelection, ShardVeri
   private static final Duration READ_INTERVAL = Duration.ofMillis(100);
   private static final Duration MIN_SCRUB_TIMEOUT = Duration.ofMinutes(1);
 
-  /** Limits the passes that false hints cause to 1 MB/s of a table. */
+  /** Limits the passes that false hints cause to 1 MB/s of the tables that they concern. */
   private static final long EARLY_SCRUB_NANOS_PER_BYTE = 1000;
 
   private final ServerFollower follower;
@@ -70,6 +71,14 @@ final class MysqlSourceReader implements SourceReader, ShardSelection, ShardVeri
   private final Set<ShardId> suspectedShards = new HashSet<>();
 
   private final UpdateTimeWatch updateTimes = new UpdateTimeWatch();
+  private final WriteCounterWatch writeCounters = new WriteCounterWatch();
+
+  /** When some table last seemed to have had an unlogged write. */
+  private OptionalLong suspicionNanos = OptionalLong.empty();
+
+  /** The size of all tables at that time. */
+  private long suspectedByteCount;
+
   private @Nullable FollowedTable scrubbedTable;
 
   MysqlSourceReader(ServerFollower follower, TableLocator locator, ScrubPeriod configuredPeriod) {
@@ -139,11 +148,18 @@ final class MysqlSourceReader implements SourceReader, ShardSelection, ShardVeri
     requestTransfers(batch);
     RowSink sink = new BatchSink(batch);
     updateTimes.readUpdateTimes(follower);
+    if (!storeIdsByShard.isEmpty()) {
+      writeCounters.readCounters(follower);
+    }
     long requestedNanos = System.nanoTime();
     if (!follower.readToEnd(sink, readTimeout)) {
       return;
     }
     suspectedShards.addAll(updateTimes.drainSuspectedShards());
+    if (writeCounters.drainSuspicion(follower)) {
+      suspicionNanos = OptionalLong.of(System.nanoTime());
+      suspectedByteCount = ScrubPeriod.sumByteCounts(follower.getTables());
+    }
     scrubPeriod = configuredPeriod.computePeriod(follower.getTables());
     LogPoint point = follower.createPoint();
     for (FollowedTable table : follower.getTables()) {
@@ -203,7 +219,9 @@ final class MysqlSourceReader implements SourceReader, ShardSelection, ShardVeri
             position,
             requestedNanos,
             Base64.getEncoder().encodeToString(token),
-            List.of(new HeadCondition.Scrubbed(scrubPeriod, findScrubProblem(table)))));
+            List.of(
+                new HeadCondition.Scrubbed(
+                    scrubPeriod, findScrubProblem(table), table.getVerifiedTimeMillis()))));
   }
 
   private @Nullable String findScrubProblem(FollowedTable table) {
@@ -252,8 +270,11 @@ final class MysqlSourceReader implements SourceReader, ShardSelection, ShardVeri
   }
 
   private long computeScrubIntervalNanos(FollowedTable table) {
-    return suspectedShards.contains(table.getShard())
-        ? Math.min(scrubPeriod.toNanos(), table.getByteCount() * EARLY_SCRUB_NANOS_PER_BYTE)
+    if (suspectedShards.contains(table.getShard())) {
+      return Math.min(scrubPeriod.toNanos(), table.getByteCount() * EARLY_SCRUB_NANOS_PER_BYTE);
+    }
+    return suspicionNanos.isPresent() && suspicionNanos.getAsLong() - table.getVerifiedNanos() > 0
+        ? Math.min(scrubPeriod.toNanos(), suspectedByteCount * EARLY_SCRUB_NANOS_PER_BYTE)
         : scrubPeriod.toNanos();
   }
 

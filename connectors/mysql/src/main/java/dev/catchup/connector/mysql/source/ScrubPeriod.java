@@ -29,12 +29,15 @@ record ScrubPeriod(Optional<Duration> declared) {
     return declared.orElse(MAX_PERIOD);
   }
 
+  static long sumByteCounts(Collection<FollowedTable> tables) {
+    return tables.stream()
+        .mapToLong(table -> Math.max(table.getByteCount(), MIN_TABLE_BYTE_COUNT))
+        .sum();
+  }
+
   Duration computePeriod(Collection<FollowedTable> tables) {
-    long byteCount =
-        tables.stream()
-            .mapToLong(table -> Math.max(table.getByteCount(), MIN_TABLE_BYTE_COUNT))
-            .sum();
-    long seconds = Math.ceilDiv(byteCount, BYTES_PER_SECOND * UNIT_SECONDS) * UNIT_SECONDS;
+    long seconds =
+        Math.ceilDiv(sumByteCounts(tables), BYTES_PER_SECOND * UNIT_SECONDS) * UNIT_SECONDS;
     return declared.orElse(
         Duration.ofSeconds(Math.clamp(seconds, MIN_PERIOD.toSeconds(), MAX_PERIOD.toSeconds())));
   }

@@ -31,9 +31,6 @@ import tools.jackson.core.io.JsonStringEncoder;
  */
 public record TableSchema(
     TableName name, List<Column> columns, List<KeyPart> keyParts, String storeId) {
-  /** Keeps the ranges of a page within the default range_optimizer_max_mem_size. */
-  private static final int MAX_LISTED_LABEL_COUNT = 8192;
-
   /** Describes the columns of a query. */
   public TableSchema(TableName name, List<Column> columns, List<KeyPart> keyParts) {
     this(name, columns, keyParts, "");
@@ -176,7 +173,7 @@ public record TableSchema(
   /** The optimizer finds an index range for an ENUM only in an equality. */
   private static String formatSuccessorCondition(Column column, KeyPart part, String literal) {
     String quoted = Session.quoteIdentifier(column.name());
-    if (column.kind() != Column.Kind.ENUM || column.labels().size() > MAX_LISTED_LABEL_COUNT) {
+    if (column.kind() != Column.Kind.ENUM) {
       return quoted + (part.isDescending() ? " < " : " > ") + literal;
     }
     int number = Integer.parseInt(literal);

@@ -64,6 +64,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
   private final TableScrubber scrubber;
   private final UnloggedChanges unloggedChanges;
   private final long startNanos = System.nanoTime();
+  private final long snapshotTimeMillis;
   private TableSchema schema;
 
   /** That of {@code schema}, which each head needs. */
@@ -75,6 +76,9 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
 
   /** Whether the pending verification follows a snapshot, and so looks for repeated keys. */
   private boolean isCheckingKeys;
+
+  /** Whether its cause is a rewrite that should have left the rows as they were. */
+  private boolean isVerificationRoutine;
 
   private volatile long deliveredPosition;
 
@@ -88,6 +92,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
       boolean isResumed) {
     this.session = session;
     this.schema = schema;
+    snapshotTimeMillis = isResumed ? 0 : System.currentTimeMillis();
     schemaSignature = SchemaSignature.createSignature(schema);
     index = schema.isMultiset() ? new RowCounts() : new RowIndex();
     deliveredPosition = progress.position();
@@ -238,6 +243,7 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
 
   /** Requires a scrub pass, after a time in which the feed may not have carried the table. */
   public void requireVerification() {
+    isVerificationRoutine = false;
     scrubber.restartPass(schema, true);
   }
 
@@ -257,6 +263,14 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
 
   public boolean needsVerification() {
     return scrubber.needsVerification();
+  }
+
+  /**
+   * Returns whether the rows may judge a copy during the pending verification. The agent looks up
+   * the rows of a gap first, which it cannot do without a key.
+   */
+  public boolean isVerificationRoutine() {
+    return isVerificationRoutine && !schema.isMultiset();
   }
 
   /** Like {@link #scrubTable}, but throws at once for damage. */
@@ -284,6 +298,11 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
   /** Returns 0 for a resumed follower until its first scrub. */
   public long getTableByteCount() {
     return scrubber.getTableByteCount();
+  }
+
+  /** Returns when the last complete read of the table began; 0 if this follower has had none. */
+  public long getVerifiedTimeMillis() {
+    return Math.max(snapshotTimeMillis, scrubber.getVerifiedTimeMillis());
   }
 
   public double getScrubFraction() {
@@ -331,6 +350,11 @@ public final class TableFollower implements ChangeFeed.SchemaTracker, AutoClosea
     if (!difference.changedNames().isEmpty() || isRetyped) {
       index.forgetRows();
       formerTextPosition = session.readStatus().insertPosition();
+    }
+    if (needsVerification) {
+      isVerificationRoutine =
+          (isVerificationRoutine || !scrubber.needsVerification())
+              && unloggedChanges.isPlainRewrite(state, schema, newSchema);
     }
     getFeed().recordRenames(signature, newSchema);
     if (!newSchema.relations().oids().containsAll(schema.relations().oids())) {

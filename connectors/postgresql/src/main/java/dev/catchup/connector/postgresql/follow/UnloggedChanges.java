@@ -40,6 +40,13 @@ final class UnloggedChanges {
       WHERE oid = ANY (?::oid[])
       """;
 
+  /** A rewrite that converts values updates their column in the same transaction. */
+  private static final String CONVERSION_QUERY =
+      """
+      SELECT FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid
+      WHERE c.oid = ANY (?::oid[]) AND attnum > 0 AND a.xmin = c.xmin
+      """;
+
   private static final String VIA_ROOT_QUERY =
       "SELECT FROM pg_publication WHERE pubname = ? AND pubviaroot";
 
@@ -92,6 +99,25 @@ final class UnloggedChanges {
         && (!relations.oids().containsAll(earlier.catalogFacts().digestsByOid().keySet())
             || (relations.isPartitioned() && omitsPartitionTruncations(schema.publication())))) {
       recordRows();
+    }
+  }
+
+  /** Returns whether new files are the only sign of a change, as after VACUUM FULL. */
+  boolean isPlainRewrite(FollowerState earlier, TableSchema earlierSchema, TableSchema schema)
+      throws SQLException {
+    Set<Long> oids = schema.relations().oids();
+    if (!oids.equals(earlierSchema.relations().oids())
+        || !schema.columns().equals(earlierSchema.columns())
+        || !positionsByColumn.equals(earlier.changePositions())) {
+      return false;
+    }
+    List<Long> rewrittenOids =
+        schema.relations().leaves().stream()
+            .filter(leaf -> !earlier.fileNodes().contains(leaf.fileNode()))
+            .map(Relations.Leaf::oid)
+            .toList();
+    try (PreparedStatement statement = prepareQuery(CONVERSION_QUERY, rewrittenOids)) {
+      return !statement.executeQuery().next();
     }
   }
 

@@ -38,6 +38,8 @@ public final class TableScrubber implements AutoCloseable {
   private int hashCount;
   private boolean isInPass;
   private long passByteCount;
+  private long passTimeMillis;
+  private volatile long verifiedTimeMillis;
 
   /** The feed has every change that the pass has seen, once it reaches this position. */
   private long passEndPosition = Positions.NONE;
@@ -59,6 +61,11 @@ public final class TableScrubber implements AutoCloseable {
   /** Returns whether no pass has ended without damage since {@link #restartPass} required one. */
   public boolean needsVerification() {
     return needsVerification;
+  }
+
+  /** Returns when the last pass began that found no damage; 0 before the first. */
+  public long getVerifiedTimeMillis() {
+    return verifiedTimeMillis;
   }
 
   /** Returns the table's size as of the last pass. */
@@ -111,6 +118,7 @@ public final class TableScrubber implements AutoCloseable {
   private void beginPass() throws SQLException, IOException {
     // A row that moves beyond the blocks counted below has been written since this call.
     index.beginPass();
+    passTimeMillis = System.currentTimeMillis();
     passEndPosition = Positions.NONE;
     passByteCount = scanner.listBlocks(schema);
     isInPass = true;
@@ -169,6 +177,7 @@ public final class TableScrubber implements AutoCloseable {
     } else {
       index.markComplete();
       needsVerification = false;
+      verifiedTimeMillis = passTimeMillis;
     }
     isInPass = false;
     return true;

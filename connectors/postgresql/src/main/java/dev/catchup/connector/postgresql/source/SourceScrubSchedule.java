@@ -3,6 +3,7 @@ package dev.catchup.connector.postgresql.source;
 import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.follow.TableFollower;
 import dev.catchup.connector.postgresql.server.Database;
+import dev.catchup.connector.postgresql.server.LockWatch;
 import dev.catchup.connector.support.pacing.Backoff;
 import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.ConfigurationMismatchException;
@@ -20,9 +21,6 @@ final class SourceScrubSchedule {
 
   /** The primary's replies to writers queue behind a fetch; see journal/write-latency.md. */
   private static final int FETCH_BYTE_COUNT = 128 << 10;
-
-  private static final String LOCK_FAILURE =
-      "another session holds or awaits an ACCESS EXCLUSIVE lock on it";
 
   private final TableFollower follower;
   private final ScrubPolicy policy;
@@ -48,24 +46,29 @@ final class SourceScrubSchedule {
     dueNanos = checkedNanos + (follower.hasFinishedSnapshot() ? 0 : period.toNanos());
   }
 
-  /** Continues a pending verification; returns false if it needs more time, budget or feed. */
-  boolean finishVerification(long deadlineNanos, SourceListener listener) throws IOException {
+  /** Continues a pending verification; returns false if the head must wait for its end. */
+  boolean continueVerification(long deadlineNanos, SourceListener listener) throws IOException {
+    boolean withholdsHead = !follower.isVerificationRoutine();
     long endNanos = policy.readNanos() + deadlineNanos - System.nanoTime();
     boolean hasRead = true;
     while (follower.needsVerification() && hasRead) {
       if (follower.isTableLocked()) {
         String detail =
             "table %s needs a verification, but %s"
-                .formatted(follower.getSchema().name(), LOCK_FAILURE);
-        listener.shard().setProblem(ShardProblem.unavailable(detail));
-        return false;
+                .formatted(follower.getSchema().name(), LockWatch.CAUSE);
+        if (withholdsHead) {
+          listener.shard().setProblem(ShardProblem.unavailable(detail));
+        }
+        break;
       }
       long remainingNanos = endNanos - policy.readNanos();
       long delayNanos = policy.getBudget().getDelayNanos();
       if (delayNanos >= remainingNanos) {
         String subject = "table %s to verify it".formatted(follower.getSchema().name());
-        listener.reportProgress(policy.getBudget(), subject, follower.getScrubFraction());
-        return false;
+        if (withholdsHead) {
+          listener.reportProgress(policy.getBudget(), subject, follower.getScrubFraction());
+        }
+        break;
       }
       if (delayNanos > 0) {
         policy.getClock().sleep(delayNanos);
@@ -83,12 +86,16 @@ final class SourceScrubSchedule {
         passStartNanos = checkedNanos;
       }
     }
-    return !follower.needsVerification();
+    return !withholdsHead || !follower.needsVerification();
   }
 
   /** Returns why a change that bypassed the feed may be unseen for too long, or null. */
   @Nullable String findProblem() {
     updatePeriod();
+    if (follower.needsVerification()) {
+      return "reading table %s again to verify it, after a rewrite; the source's option %s limits the speed"
+          .formatted(follower.getSchema().name(), ReadBudget.OPTION_NAME);
+    }
     if (!wasPassLate && !isLate(policy.readNanos())) {
       return null;
     }
@@ -126,7 +133,7 @@ final class SourceScrubSchedule {
     long startNanos = policy.readNanos();
     try {
       if (follower.isTableLocked()) {
-        throw new IOException(LOCK_FAILURE);
+        throw new IOException(LockWatch.CAUSE);
       }
       Scrub.Step step = follower.scrubTable(policy.getStepByteCount(), FETCH_BYTE_COUNT, listener);
       recordTableSize();

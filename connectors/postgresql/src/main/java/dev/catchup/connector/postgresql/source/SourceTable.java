@@ -283,13 +283,13 @@ final class SourceTable {
     return feed != null && feed.follower().needsVerification();
   }
 
-  /** States the head, unless a verification is still pending at {@code deadlineNanos}. */
+  /** States the head, unless it must wait for a verification beyond {@code deadlineNanos}. */
   void synchronizeShard(ServerStatus status, long requestedNanos, long deadlineNanos)
       throws InterruptedIOException {
     runStep(
         listener -> {
           Feed current = requireNonNull(feed);
-          if (isAtHead && current.scrubSchedule().finishVerification(deadlineNanos, listener)) {
+          if (isAtHead && current.scrubSchedule().continueVerification(deadlineNanos, listener)) {
             // The feed stops at the head, at the end of the transaction that spans it, or before
             // the unflushed record that spans it. Its position is a record boundary in each case.
             long head = current.follower().getFeed().getPosition();
@@ -300,7 +300,10 @@ final class SourceTable {
             List<HeadCondition> conditions =
                 List.of(
                     new HeadCondition.UnloggedChanges(current.follower().getChangePositions()),
-                    new HeadCondition.Scrubbed(current.scrubSchedule().getPeriod(), scrubProblem));
+                    new HeadCondition.Scrubbed(
+                        current.scrubSchedule().getPeriod(),
+                        scrubProblem,
+                        current.follower().getVerifiedTimeMillis()));
             listener.shard().addEvent(new Head(head, requestedNanos, token, conditions));
             hasSynchronized = true;
             isVerificationRequested = false;
