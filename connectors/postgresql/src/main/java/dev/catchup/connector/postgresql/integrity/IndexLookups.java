@@ -72,7 +72,6 @@ record IndexLookups(Connection connection, List<String> tableNames, boolean skip
       """
       SET LOCAL statement_timeout = '1s'; SET LOCAL enable_seqscan = off; SET LOCAL jit = off;
       SET LOCAL search_path = pg_catalog; SET LOCAL gin_fuzzy_search_limit = 0;
-      SET LOCAL enable_bitmapscan = %b
       """;
 
   @Override
@@ -117,7 +116,7 @@ record IndexLookups(Connection connection, List<String> tableNames, boolean skip
   private Optional<IndexRotation.Slice> runLookups(Index index, long startPage) {
     long endPage = startPage + (index.isInverted() ? INVERTED_SLICE_PAGE_COUNT : SLICE_PAGE_COUNT);
     try (Statement statement = connection.createStatement()) {
-      statement.execute(SETTINGS.formatted(index.isInverted()));
+      statement.execute(SETTINGS + "SET LOCAL enable_bitmapscan = " + index.isInverted());
       IndexDefinition definition = IndexDefinition.readDefinition(connection, index).orElse(null);
       if (definition == null) {
         return Optional.empty();
