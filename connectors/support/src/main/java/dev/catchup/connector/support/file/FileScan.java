@@ -5,6 +5,9 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.Checksum;
@@ -37,6 +40,9 @@ public final class FileScan {
 
   /** The largest read. */
   public static final int BUFFER_SIZE = 16 * BLOCK_SIZE;
+
+  /** As many as steps have run at once. A new buffer costs a page fault for each page. */
+  private static final Queue<ByteBuffer> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
 
   private final Path path;
   private final DiskOpener diskOpener;
@@ -89,11 +95,9 @@ public final class FileScan {
   public long readBytes(long maxByteCount, Consumer<ByteBuffer> diskConsumer) throws IOException {
     long firstOffset = offset;
     long stepEnd = roundUpToBlock(offset + Math.min(maxByteCount, endOffset - offset));
+    ByteBuffer buffer = Objects.requireNonNullElseGet(IDLE_BUFFERS.poll(), FileScan::createBuffer);
     try (FileChannel disk = diskOpener.openChannel(path);
-        FileChannel cache = FileChannel.open(path);
-        Arena arena = Arena.ofConfined()) {
-      long capacity = Math.min(BUFFER_SIZE, roundUpToBlock(stepEnd - offset));
-      ByteBuffer buffer = arena.allocate(capacity, BLOCK_SIZE).asByteBuffer();
+        FileChannel cache = FileChannel.open(path)) {
       while (offset < stepEnd && !isComplete()) {
         ByteBuffer bytes = readFromDisk(disk, buffer, stepEnd);
         diskChecksum.update(bytes.duplicate());
@@ -102,8 +106,14 @@ public final class FileScan {
         servedChecksum.update(bytes.duplicate());
         offset += bytes.limit();
       }
+    } finally {
+      IDLE_BUFFERS.add(buffer);
     }
     return offset - firstOffset;
+  }
+
+  private static ByteBuffer createBuffer() {
+    return Arena.global().allocate(BUFFER_SIZE, BLOCK_SIZE).asByteBuffer();
   }
 
   /**
