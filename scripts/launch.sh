@@ -64,6 +64,8 @@ exec_product() {
   if [[ ${3:-} =~ ^(run|agent|monitor)$ ]]; then
     # From 128 GB of memory on, the default heap would need 64-bit references, and so another cache.
     java_options+=(-XX:+UseCompressedOops)
+    # G1 sizes the heap so that 60% of it is live, and would then mark it continuously.
+    java_options+=(-XX:InitiatingHeapOccupancyPercent=70 -XX:-G1UseAdaptiveIHOP)
     [[ ! -r $2/node.aot ]] || java_options+=("-XX:AOTCache=$2/node.aot")
   fi
   case "${3:-}" in
@@ -102,8 +104,6 @@ exec_product() {
         -XX:FreqInlineSize=100 -XX:MaxInlineLevel=9 -XX:InlineSmallCode=1000)
       # G1 would shrink the young generation until it collects several times a second.
       java_options+=(-XX:NewSize=192m)
-      # G1 sizes the heap so that 60% of it is live, and would then mark it continuously.
-      java_options+=(-XX:InitiatingHeapOccupancyPercent=70 -XX:-G1UseAdaptiveIHOP)
       # Its lookups are spread over the whole heap, so with small pages each also misses the TLB.
       ! grep -qsE '\[(always|madvise)]' /sys/kernel/mm/transparent_hugepage/enabled ||
         java_options+=(-XX:+UseTransparentHugePages)
