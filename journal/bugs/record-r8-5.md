@@ -16,4 +16,4 @@ Found by a model-run test of 0cac0bed.
 
 **Fix.** No interruption is recorded while this monitor has applied a sample within the last minute of its monotonic clock, other than in a replay. No incident ends before its onset.
 
-**What remains.** The times of the history are still those of the leaders' clocks, so a step of over 30 days ahead would expire it.
+**What remains.** The times of the history are still those of the leaders' clocks, but a step deletes nothing ([remainder-r8-16](remainder-r8-16.md)).

@@ -24,9 +24,10 @@ public final class IncidentHistory {
   /** The value of {@code end_millis} while an incident lasts. */
   public static final long NO_END = 0;
 
-  static final long RETENTION_MILLIS = Duration.ofDays(30).toMillis();
-
-  /** Of the encoded ended incidents. Beyond it, the earliest to end are dropped. */
+  /**
+   * Of the encoded ended incidents. Beyond it, the earliest to end are dropped. They have no limit
+   * of age, with which a wrong clock would delete them all.
+   */
   static final long MAX_BYTE_COUNT = 8 << 20;
 
   /** Samples are taken 5 s apart or more, and a replay applies them at once. */
@@ -97,9 +98,7 @@ public final class IncidentHistory {
               && nowNanos - appliedNanos.getAsLong() >= MIN_LIVE_INTERVAL.toNanos();
       appliedNanos = OptionalLong.of(nowNanos);
     }
-    while (!endedIncidents.isEmpty()
-        && (endedByteCount > MAX_BYTE_COUNT
-            || endedIncidents.first().getEndMillis() < sampleTimeMillis - RETENTION_MILLIS)) {
+    while (endedByteCount > MAX_BYTE_COUNT) {
       startMillis = Math.max(startMillis, endedIncidents.first().getEndMillis() + 1);
       removeIncident(endedIncidents.first().getId());
     }

@@ -101,15 +101,16 @@ class IncidentMergerTest {
   }
 
   @Test
-  void dropsAnIncidentThirtyDaysAfterItsEnd() {
-    long expiry = START + MINUTE + Duration.ofDays(30).toMillis();
+  void keepsEndedIncidentsWhileTheLeadersClockIsAYearAhead() {
+    long steppedMillis = START + Duration.ofDays(365).toMillis();
     recordSample(START, createOutage(START, "a"), createLoss(START, "search"));
     recordSample(START + MINUTE, createLoss(START, "search"));
 
-    recordSample(expiry, createLoss(START, "search"));
+    recordSample(steppedMillis, createLoss(START, "search"));
+    recordSample(steppedMillis + MINUTE, createLoss(START, "search"));
+
     assertThat(listIncidents()).hasSize(2);
-    recordSample(expiry + MINUTE, createLoss(START, "search"));
-    assertThat(listIncidents()).extracting(IncidentProto::getStatus).containsExactly("MISSING");
+    assertThat(history.createSnapshot().getStartMillis()).isEqualTo(START);
   }
 
   @Test
