@@ -122,3 +122,19 @@ and single machines of the last (up to 38%). [The manual](../docs/performance.md
 
 **Freshness and the tail have not improved on one machine,** which the stores saturate. The auditor's CPU time rose by 6.7% at the median, and the source agents' by 11%; the limit was 5%.
 No run isolates that rise, or separates the latest changes from the earlier fixes of wrong answers.
+
+### The collector's threshold, and the scrub's buffers
+
+On separate machines, the source agents' concurrent marking had grown from 83 to 141 CPU seconds: G1 marked every 3 s. The parallel scrub also allocated, zeroed and unmapped a buffer for each segment.
+Agents now have the monitors' occupancy threshold, and file scrubs reuse their buffers. The same scenario ran alternately without and with both changes, on `d0b18054`. All six runs failed on freshness alone.
+
+| | Without | With |
+|---|---|---|
+| CPU seconds of the source agents | 1,390, 1,403, 1,424 | 1,371, 1,352, 1,368 |
+| Of the copy agents; of the monitors | 1,022, 1,021, 929; 331, 323, 296 | 971, 937, 951; 331, 311, 308 |
+| Of the source agents' short-lived threads, which decode and scrub, including the initial load | 541, 520, 551 | 420, 467, 444 |
+| Resident memory of a source agent (MB) | 4,006, 4,098, 4,084 | **4,810, 4,877, 4,696** |
+| Fresh verdicts (%) | 73.8, 86.8, 90.1 | 82.8, 94.0, 89.8 |
+
+The first run lost 391 s to its host. The third row is the buffers' own gain; the threshold's is not isolated, and it probably causes the fourth. Against the release's three runs above, which did not alternate with these,
+the auditor now uses 4% more CPU time at the median, and the source agents 7%.
