@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.testbed.checker.SimulatedAuditor.Defect;
 import dev.catchup.testbed.common.events.Damage;
+import dev.catchup.testbed.common.events.Outage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -182,6 +183,20 @@ final class CheckerTest {
 
     assertThat(run.checkRun().violationCounts().keySet())
         .isEqualTo(expectedToPass ? Set.of() : Set.of("Useful/unfresh_too_long"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DOWN, true", "PAUSED, false", "CUT_OFF, false"})
+  void allowsTimeForAStartOnlyAfterAKill(Outage.Kind kind, boolean expectedToPass)
+      throws IOException {
+    SimulatedRun run = new SimulatedRun(directory, Defect.NONE, true, 1);
+    run.advanceSeconds(10);
+    run.interruptCopyHost(kind, 15);
+    run.stopCopyHost(15);
+    run.advanceSeconds(20);
+
+    assertThat(run.checkRun().violationCounts().containsKey("Useful/unfresh_too_long"))
+        .isNotEqualTo(expectedToPass);
   }
 
   @Test

@@ -121,9 +121,13 @@ final class SimulatedRun {
   }
 
   void killCopyHost(int seconds) {
-    events.add(new RunEvent.OutageStarted(time, COPY_HOST, Outage.Kind.DOWN));
+    interruptCopyHost(Outage.Kind.DOWN, seconds);
+  }
+
+  void interruptCopyHost(Outage.Kind kind, int seconds) {
+    events.add(new RunEvent.OutageStarted(time, COPY_HOST, kind));
     stopCopyHost(seconds);
-    events.add(new RunEvent.OutageEnded(time, COPY_HOST, Outage.Kind.DOWN));
+    events.add(new RunEvent.OutageEnded(time, COPY_HOST, kind));
   }
 
   /** Causes an outage that is not in the fault log. */

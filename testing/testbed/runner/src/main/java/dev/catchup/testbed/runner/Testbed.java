@@ -96,7 +96,7 @@ public final class Testbed implements AutoCloseable {
 
   private boolean isWholeSourceDown(Node node, Outage.Kind kind) {
     return node.role() == Node.Role.SOURCE
-        && kind == Outage.Kind.DOWN
+        && kind.stopsProcess()
         && cluster.getScenario().topology().sourceNodeCount() == 1;
   }
 

@@ -95,7 +95,7 @@ public final class Availability {
                   certainOutages,
                   outage ->
                       nodes.contains(outage.node())
-                          && (store.role() != Role.SOURCE || outage.kind() == Kind.DOWN));
+                          && (store.role() != Role.SOURCE || outage.kind().stopsProcess()));
           return new CopyOutages(
               certain.unite(sharedCertainOutages), own.unite(sharedPossibleOutages));
         });

@@ -83,13 +83,13 @@ final class NodeFaults {
   }
 
   void pauseNode(Node node) throws IOException, InterruptedException {
-    outages.startOutage(node, Outage.Kind.DOWN);
+    outages.startOutage(node, Outage.Kind.PAUSED);
     cluster.getNode(node).pauseNode();
   }
 
   void resumeNode(Node node) throws IOException, InterruptedException {
     cluster.getNode(node).resumeNode();
-    outages.endOutage(node, Outage.Kind.DOWN);
+    outages.endOutage(node, Outage.Kind.PAUSED);
   }
 
   void partitionTargets(Firing firing) throws IOException, InterruptedException {
