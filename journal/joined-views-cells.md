@@ -67,6 +67,8 @@ row yields the stored record by chance. So by the definition, at head 269, the r
 | The oracle uses only the rows from before the record was written | It would no longer notice a product that ignores a source which returns to the stored content |
 | **Chosen:** the checker also accepts a finding that names an entry which the fault injector skipped for that key, if the record was incorrect through it when written, and still is through the watermark | It accepts one more kind of answer, which is true by the injected fault itself |
 
+[joins-r6-2](bugs/joins-r6-2.md) later renewed such judgements, and removed that allowance.
+
 **303785.** One table's stream was 135 s late, and had no effect on any record for 75 s. The verified position followed the head, and the history was dropped. Then the stream's old rows arrived.
 
 | Option | Result |
@@ -104,6 +106,6 @@ and I had not found why; [L31](bugs/L31.md) has the cause, and a run on quiet co
 
 ## Not done
 
-- A count that is off cannot be seen while as many rows are pending.
+- A count that is off cannot always be seen while as many rows are pending: see [busy counts](busy-counts.md).
 - The simulation has one shard. Copies whose records do not name their shards pass their cells on, and have only `ShardedJoinTest`.
 - `BlockStore` grows by copying, so the copy agent briefly needs its old and its new size.

@@ -73,5 +73,4 @@ when the copy runs out of the first (7 of 1,200 seeds), and that a parked pendin
 `TableRequestProto` has one more field.
 
 **Limits.** A subscriber's position is known from its first transaction after the agent's start. `RepeatedRows` may miss a row that occurs twice, millions of rows apart.
-Without an exact position, a lost row that always has a pending update, and is updated every few seconds, can take over 60 s to confirm (2 of 5,000 seeds).
-If both source agents lose the updates of a lost row, its finding can close, and another one opens.
+[The review of `KeylessChecker`](test-review-keyless.md) has the rules for a new snapshot.

@@ -1,8 +1,8 @@
 # K99: after overlapping faults, skips were named late
 
 - IDs: K99
-- Status: open, one cause is fixed; the runs that showed it were not kept
-- Test: RestartedCopyAgentTest.namesSkipInTimeThroughTwoRestartsWithSlowScans; `overlapping-faults.yaml`; expected to fail: RestartedCopyAgentTest.namesSkipInTimeThroughACrashLoop
+- Status: fixed
+- Test: `RestartedCopyAgentTest`; `overlapping-faults.yaml`
 
 Found by two model-run testbed runs. In one, a skip was named after 89.5 s: four copy agents restarted, one with an empty disk, and a
 copy host was cut off for 27 s. In the other, of 2,300 view-shards, 153 skips were in no finding after 61 to 63 s on P2's clock.
@@ -15,6 +15,9 @@ simulation misses the deadline.
 **Fix.** The time since the table's restoration counts for an unchanged record, up to a tenth of `gap_timeout` before the timeout. The
 key may have been correct meanwhile, so the rest must be observed.
 
-**What remains.** Each crash loses up to 4 s of age: with 18 crashes, 3 s apart, the simulation's checker reports `P2_GAP_IS_REPORTED_IN_TIME`. A gap that begins during the restart is first read after the scan.
+**The second cause.** Each crash lost the age since the last backup, up to 4 s: with 18 crashes, 3 s apart, the simulation missed the deadline.
 
-**Cost.** None.
+**Fix.** A saved table has the source agent's wall clock of its last round. The first round after a restoration adds the time since then, but at most 5 s more than the new
+process has run, which bounds the effect of a skewed clock and of a long outage. More frequent backups would still lose a round per crash, and cost bytes for every gap.
+
+**Cost.** 16 bytes per backup. Up to 5 s of an outage count towards an age. A gap that begins during a restart is first read after the scan.

@@ -2,9 +2,9 @@
 
 - IDs: join-age-1, record-r7-4
 - Severity: C
-- Status: open
-- Test: its cases, which are expected to fail
-- Cases: `joined-gap-age-restarts`
+- Status: fixed
+- Test: `JoinSimulationTest.namesTheGapOfABusyRecordInTimeThroughARestartOfTheCopyAgent`
+- Cases: none
 
 Found by the model-run independent check of `3226b063`, under `max_applied`. A busy record lacked one tag. Its gap was 20 s old when all nodes were stopped cleanly, and 0 s old
 when audits resumed 31 s later. The finding came after 70.5 s on P2's clock. The view was `UNKNOWN` throughout.
@@ -38,3 +38,10 @@ Found by a model-run test of 04327ffc.
 - **Promise:** P2
 - **Repeats:** 3/3; 3/3
 - **Cause:** `JoinedGapRule.java:38`, as the journal says
+
+## Fix
+
+The simulation reproduced it. `RoundClock` saves the watermark's claims as ages, in the file and in the backup of a joined view, so a crash keeps them too.
+A lower watermark or a new history limits them as before. A rewind that begins and ends during the outage is not seen, as for the age of any gap, and two further reads must still confirm it.
+
+**Cost.** Up to 290 bytes per joined view-shard in a backup. The gap file has version 5 and the backup version 6; both read their predecessors.

@@ -2,9 +2,9 @@
 
 - IDs: tables-r7-19
 - Severity: C
-- Status: open
-- Test: its cases, which are expected to fail
-- Cases: `foreign-element-beside-busy-one`
+- Status: fixed
+- Test: `JoinSimulationTest.findsForeignElementWhileAnotherOneComesAndGoes`, `CellEvaluatorTest.excusesBothArraysOfAMoveUntilItsPosition`
+- Cases: none
 
 Found by a model-run test of 04327ffc.
 
@@ -13,3 +13,15 @@ Found by a model-run test of 04327ffc.
 - **Promise:** P2, JV3
 - **Repeats:** 2/2; 2/2
 - **Cause:** `CellEvaluator.java:257`: any departure in the collection excuses it
+
+**Cause.** A move can hide older entries from an applier that queries the source, so a departure excused content from before the history. The rule took the last departure of any row.
+
+**Fix.** Only a row that the record had at the history's floor can have left such content, and only until its first move is applied (`CellSet.firstDeparture`).
+
+The elements of an array equal no row, so they always look foreign, and a half-applied move leaves two arrays. The last departure therefore still excuses the values of a join with
+one field, unless they show that its rows hold no arrays (`CellSet.hasOnlyScalars`).
+
+**Rejected.** Keeping the position at which a foreign value was first seen would confirm those elements of arrays, and a failover would lose it.
+
+**Cost.** One pass over the cells of a judged collection. A foreign value is still `record_overdue` while rows that are older than the history keep leaving its collection,
+at least once per `gap_timeout`, or if the collection has no current value.

@@ -26,9 +26,9 @@ final class GapCheckpoint {
   private static final long MAX_BYTES_PER_SECOND = 16 << 20;
 
   /** Negated, it begins the body. Releases through 499bfd9b began it with the number of shards. */
-  private static final long FORMAT_VERSION = 4;
+  private static final long FORMAT_VERSION = 5;
 
-  /** Differs only in that it has no rows of joined views. */
+  /** Versions 3 and 4 have no clock, and 3 has no rows of joined views. */
   private static final long MIN_FORMAT_VERSION = 3;
 
   private static final int GAPLESS_INTERVAL_FACTOR = 3;

@@ -393,7 +393,7 @@ public final class AuditSession {
               new JoinedKeyEvaluator(evaluator, rows),
               isProven,
               next -> evaluateRound(next, current, isProven, isAtKeyLimit));
-      cellRound.beginRound(task, current.snapshot().request().sampledRecords());
+      cellRound.beginRound(task, current.snapshot().request(), inference == null);
       return;
     }
     round = null;
@@ -449,7 +449,12 @@ public final class AuditSession {
         hasOverflow ? current.findRemainingMismatches(source, requireNonNull(start)) : null;
     KeyReport keys = reporter.createReport(unnarrowed, recordCount, hasMatched);
     Problem problem =
-        problems.findProblem(progress, context, reporter.getUndecidableState(), differingCount);
+        problems.findProblem(
+            progress,
+            context,
+            reporter.getUndecidableState(),
+            evaluated.getCountOffsets().findOffsetKey(),
+            differingCount);
     isSettled =
         progress.verifiedPosition() == context.head()
             && problem == null

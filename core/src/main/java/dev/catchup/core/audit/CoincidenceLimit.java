@@ -2,6 +2,7 @@ package dev.catchup.core.audit;
 
 import static dev.catchup.core.digest.Fingerprints.ABSENT;
 
+import dev.catchup.core.join.JoinedRows;
 import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class CoincidenceLimit {
   /** Bounds the search among the versions of a key that the copy was verified to have passed. */
   private static final int MAX_PASSED_VERSION_COUNT = 64;
+
+  /** Bounds the search for an entry that changes a joined record. */
+  private static final int MAX_UNCHANGED_ENTRY_COUNT = 4096;
 
   /** A snapshot was correct through {@code position}, by the entries through {@code head}. */
   private record Match(long position, long head) {}
@@ -57,9 +61,10 @@ final class CoincidenceLimit {
     return limit;
   }
 
-  /** Starts from {@code matchedPosition}, through which every key equals a version, or NONE. */
-  void limitPosition(RoundTask task, OpenRound round, long matchedPosition) {
+  /** Starts from {@code equalPosition}, through which every key equals a version, or NONE. */
+  void limitPosition(RoundTask task, OpenRound round, long equalPosition) {
     long claimedPosition = advancePassedPosition(round);
+    long matchedPosition = Math.min(equalPosition, findCountLimit(round));
     limit = matchedPosition;
     if (matchedPosition == Positions.NONE) {
       return;
@@ -129,6 +134,29 @@ final class CoincidenceLimit {
             ? claimedPosition
             : Math.max(provenPosition, claimedPosition);
     return claimedPosition;
+  }
+
+  /** A count that includes a pending row equals one that lacks it, and is off by one. */
+  private long findCountLimit(OpenRound round) {
+    JoinedRows rows = round.context().joinedRows();
+    long changePosition =
+        rows == null || !isWatermarkStored
+            ? Positions.MAX
+            : rows.findCountChangeAbove(round.getEvaluatedWatermark());
+    if (changePosition == Positions.MAX) {
+      return Positions.MAX;
+    }
+    // An applier need not store its watermark for entries that change no record.
+    ChangeHistory history = source.getHistory();
+    long firstEntry = history.findIndexAbove(changePosition - 1);
+    for (long entry = firstEntry; entry < history.getEndIndex(); entry++) {
+      if (history.getFingerprint(entry, projection)
+              != history.getPreviousFingerprint(entry, projection)
+          || entry - firstEntry >= MAX_UNCHANGED_ENTRY_COUNT) {
+        return history.getPosition(entry) - 1;
+      }
+    }
+    return Positions.MAX;
   }
 
   /** Saves scanning the same entries in each round, until the stored watermark moves. */

@@ -37,6 +37,7 @@ final class CopyModel {
   private final OffloadedKeys offloadedKeys = new OffloadedKeys();
   private final DeviationTable deviations = new DeviationTable();
   private final DeferredEntries deferredEntries = new DeferredEntries();
+  private final CountOffsets countOffsets = new CountOffsets();
   private final StableKeys stableKeys;
   private final LinkedRows rows;
   private final DeviationLimit deviationLimit;
@@ -129,6 +130,10 @@ final class CopyModel {
 
   StableKeys getStableKeys() {
     return stableKeys;
+  }
+
+  CountOffsets getCountOffsets() {
+    return countOffsets;
   }
 
   LinkedRows getRows() {

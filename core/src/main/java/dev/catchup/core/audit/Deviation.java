@@ -248,7 +248,8 @@ final class Deviation {
     isRefuted = !matchesContent(version);
     if (isRefuted) {
       isWrittenVersion = false; // Such an applier replays nothing.
-      limitValidUntil(version.isWritten() ? version.position() - 1 : Positions.NONE);
+      boolean isDated = version.isWritten() && version.position() > source.getSnapshotPosition();
+      limitValidUntil(isDated ? version.position() - 1 : Positions.NONE);
     }
   }
 

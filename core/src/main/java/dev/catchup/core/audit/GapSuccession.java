@@ -70,12 +70,24 @@ final class GapSuccession {
     source = evaluator.source();
     projection = evaluator.policy().projection();
     isExact = evaluator.isWatermarkExact();
-    lastWatermark = model.getStableKeys().getLastWatermark();
+    // Below the history, the last round could not compare the numbers of equal rows.
+    long watermark = model.getStableKeys().getLastWatermark();
+    lastWatermark = watermark < source.getSnapshotPosition() ? Positions.NONE : watermark;
   }
 
   /** Returns whether a gap in {@code state} can pass to another key. */
   static boolean canMove(KeyState state) {
     return state.isAbsent() || state.kind() == GapKind.UNEXPECTED;
+  }
+
+  /**
+   * Returns whether the gap of a correct key may have passed to an equal row by entries that the
+   * history lacks. The first round that is within the history can tell.
+   */
+  boolean mayHaveMovedUnseen(KeyId key, long watermark) {
+    return watermark < source.getHistoryFloor()
+        && model.countDeviations() > 0
+        && parseKey(key).isPresent();
   }
 
   /** Takes a key that may have been reported absent or extra, and has no deviation now. */

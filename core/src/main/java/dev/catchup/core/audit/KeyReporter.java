@@ -293,8 +293,7 @@ final class KeyReporter {
     }
     if (state.type() == KeyState.Type.CORRECT) {
       if (sent != null) {
-        states.add(evaluator.locateCorrectKey(state));
-        sentStates.remove(key.key);
+        reportCorrectKey(state);
       }
       return KeyState.Type.CORRECT;
     }
@@ -346,6 +345,14 @@ final class KeyReporter {
     return state.type();
   }
 
+  /** Takes the state of a key that the copy agent tracks. */
+  private void reportCorrectKey(KeyState state) {
+    boolean provesRepair = !succession.mayHaveMovedUnseen(state.getKey(), evaluator.watermark());
+    KeyState unproven = KeyState.createCorrect(state.held(), Positions.NONE, state.traitMask());
+    states.add(evaluator.locateCorrectKey(provesRepair ? state : unproven));
+    sentStates.remove(state.getKey());
+  }
+
   private void compareAtExactPosition(Deviation key, @Nullable SentState sent) {
     if (evaluator.isWatermarkExact()) {
       key.compareAtExactPosition(
@@ -356,7 +363,10 @@ final class KeyReporter {
 
   private KeyState evaluateKey(Deviation key, boolean wasRemoved, boolean isKnown) {
     KeyState state =
-        droppedVersions.reviseState(key, evaluator.evaluateKey(key, wasRemoved), isKnown);
+        droppedVersions.reviseState(
+            key,
+            model.getCountOffsets().addTraitsTo(evaluator.evaluateKey(key, wasRemoved), key),
+            isKnown);
     if (state.type() == KeyState.Type.INCORRECT
         && state.isAbsent()
         && model.getListedPosition() != Positions.MAX

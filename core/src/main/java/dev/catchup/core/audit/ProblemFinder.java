@@ -7,6 +7,7 @@ import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.core.source.SourceShard;
+import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ record ProblemFinder(SourceShard source, ViewPolicy policy, AuditScope scope) {
       Progress progress,
       RoundContext context,
       @Nullable KeyState undecidable,
+      @Nullable KeyId offsetCountKey,
       long differingCount) {
     if (progress.watermark() > context.getLastPosition()) {
       return new Problem(
@@ -44,6 +46,12 @@ record ProblemFinder(SourceShard source, ViewPolicy policy, AuditScope scope) {
     if (undecidable != null) {
       return describeUndecidable(undecidable, context);
     }
+    if (offsetCountKey != null) {
+      return new Problem(
+          Reason.RECORD_OVERDUE,
+          "a count of %s keeps the same difference from the source's at the watermark while its rows change, so it may be wrong, or ahead or behind by that many rows"
+              .formatted(describeKey(offsetCountKey)));
+    }
     boolean hasPosition = progress.verifiedPosition() != Positions.NONE || differingCount == 0;
     return hasPosition && progress.lag().millis() < 0
         ? new Problem(
@@ -61,9 +69,13 @@ record ProblemFinder(SourceShard source, ViewPolicy policy, AuditScope scope) {
             + " delete the key in the shard that it has left, and write it again in the other");
   }
 
+  private String describeKey(KeyId key) {
+    byte[] bytes = source.findKeyBytes(key);
+    return bytes == null ? "a key" : "key '" + KeyNames.formatKey(bytes) + "'";
+  }
+
   private Problem describeUndecidable(KeyState state, RoundContext context) {
-    byte[] bytes = source.findKeyBytes(state.getKey());
-    String key = bytes == null ? "a key" : "key '" + KeyNames.formatKey(bytes) + "'";
+    String key = describeKey(state.getKey());
     if (state.held().fingerprint() == Fingerprints.UNORDERED) {
       return describeUnordered(key);
     }

@@ -4,6 +4,8 @@ import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,9 @@ final class StableKeys {
   private record Expiry(KeyId key, long nanos) {}
 
   private static final int MIN_EXPIRY_LIMIT = 64;
+
+  /** Bounds the work of a round. In a flood, the other keys keep the entry that they lacked. */
+  private static final int MAX_RENEWABLE_COUNT = 256;
 
   private final SourceShard source;
   private final DeviationTable deviations;
@@ -26,6 +31,8 @@ final class StableKeys {
 
   /** Null while it would be empty. It may have keys that are no longer stable. */
   private @Nullable Queue<Expiry> expiries;
+
+  private List<KeyId> renewableKeys = List.of();
 
   StableKeys(SourceShard source, DeviationTable deviations) {
     this.source = source;
@@ -40,6 +47,20 @@ final class StableKeys {
   void setState(Deviation deviation, KeyReporter.@Nullable SentState state) {
     deviation.stableState = state;
     hasStableKey |= state != null;
+  }
+
+  /** Takes a key whose judgement can change without an entry of that key. */
+  void addRenewableKey(KeyId key) {
+    renewableKeys = renewableKeys.isEmpty() ? new ArrayList<>() : renewableKeys;
+    if (renewableKeys.size() < MAX_RENEWABLE_COUNT && !renewableKeys.contains(key)) {
+      renewableKeys.add(key);
+    }
+  }
+
+  List<KeyId> drainRenewableKeys() {
+    List<KeyId> keys = renewableKeys;
+    renewableKeys = List.of();
+    return keys;
   }
 
   void parkPendingKey(Deviation deviation) {

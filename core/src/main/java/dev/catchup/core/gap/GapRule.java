@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *     {@code gap_timeout}, or NONE
  * @param hasHiddenEntries the history no longer reaches back to the previous round's watermark
  * @param elapsedNanos from the previous round's read, or the table's restoration, to this read
+ * @param riseNanos the time between the last two rises of the watermark; 0 unless it has just risen
  * @param readNanos how long this round's read took; a new gap may have begun at its very end
  */
 record GapRule(
@@ -46,6 +47,7 @@ record GapRule(
     long stalledPosition,
     boolean hasHiddenEntries,
     long elapsedNanos,
+    long riseNanos,
     long readNanos) {
   /**
    * Returns the gap that a key has after a read, or null if it has none. The first match wins.
@@ -187,11 +189,8 @@ record GapRule(
   private Gap ageGap(Gap gap, KeyState state, KeyFacts facts, boolean isProvisional) {
     Stage stage = isProvisional ? Stage.PROVISIONAL : Stage.OPEN;
     long stepNanos = computeStepNanos(gap, state, facts);
-    if (state.hasTrait(KeyState.Trait.PENDING_KEY_UPDATE)
-        && !facts.wasWritten()
-        && !gap.hasGroup()) {
-      // The applier may have stopped between the delete and the insert of that update.
-      stepNanos = Math.max(0, Math.min(stepNanos, getMaxUnreadAgeNanos() - gap.ageNanos()));
+    if (state.hasTrait(KeyState.Trait.PENDING_KEY_UPDATE) && !gap.hasGroup()) {
+      stepNanos = limitStepOfUpdatedRow(gap, facts, stepNanos);
     }
     boolean mayBeNewerVersion = mayHaveMovedForward(gap, state, facts);
     if (mayBeNewerVersion && (state.hasTrait(SHORT_HISTORY) || isDeferredByHistory(gap))) {
@@ -274,6 +273,18 @@ record GapRule(
         && !gap.hasRecordOf(state)
         && !isClaimed(gap, facts)
         && isClaimed(aged, facts);
+  }
+
+  /**
+   * The applier may have stopped between the delete and the insert of a pending update. So the last
+   * step begins only when the gap moves, and then counts while the watermark rises.
+   */
+  private long limitStepOfUpdatedRow(Gap gap, KeyFacts facts, long stepNanos) {
+    long remainingNanos = getMaxUnreadAgeNanos() - gap.ageNanos();
+    long allowedNanos = facts.wasWritten() ? stepNanos : Math.clamp(remainingNanos, 0, stepNanos);
+    return remainingNanos < 0
+        ? Math.max(allowedNanos, Math.min(riseNanos, policy.getMaxStepNanos() / 2))
+        : allowedNanos;
   }
 
   /** Returns how much this round adds to the age of a gap. */

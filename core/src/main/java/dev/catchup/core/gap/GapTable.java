@@ -41,7 +41,7 @@ public final class GapTable {
   private final KeyNameCache names = new KeyNameCache();
 
   private final OverflowTracker overflow = new OverflowTracker();
-  private final WatermarkHistory watermarks = new WatermarkHistory();
+  private final RoundClock clock = new RoundClock();
   private StallTimer stallTimer = new StallTimer(StallTimer.Saved.NONE);
   private TrackedKeyStore rows = new TrackedKeyStore();
   private final GroupTable groups;
@@ -55,7 +55,6 @@ public final class GapTable {
   private long roundNumber;
 
   private long matchedFloor = Positions.NONE; // See TableScan.findMatchedFloor.
-  private @Nullable Long agedNanos; // The last read, or else the restoration.
   private @Nullable StoreRead lastRead;
   private @Nullable GapRule lastRule;
 
@@ -232,10 +231,8 @@ public final class GapTable {
             && !coverage.hasMatched()
             && !hasViewMatched;
     long watermark = progress.getEvaluatedPosition();
-    watermarks.recordWatermark(watermark, read.endNanos(), policy.gapTimeout());
+    long elapsedNanos = clock.recordRound(progress, read, policy.gapTimeout());
     changeCount += stallTimer.recordProgress(progress, read, policy.gapTimeout()) ? 1 : 0;
-    long elapsedNanos = agedNanos == null ? 0 : Math.max(0, read.startNanos() - agedNanos);
-    agedNanos = read.startNanos();
     transientGaps.advanceClock(read.startNanos());
     GapRule rule =
         new GapRule(
@@ -252,11 +249,12 @@ public final class GapTable {
                 mayHaveMoved,
                 groupKeeper::isReconfigured,
                 read),
-            new JoinedGapRule(watermark, progress.head(), watermarks, read.startNanos()),
-            watermarks.getSettledPosition(),
+            new JoinedGapRule(watermark, progress.head(), clock.getWatermarks(), read.startNanos()),
+            clock.getWatermarks().getSettledPosition(),
             stallTimer.findStalledPosition(progress, read, policy.gapTimeout()),
             evaluation.historyFloor() > previous.watermark(),
             elapsedNanos,
+            clock.getRiseNanos(),
             read.endNanos() - read.startNanos());
     if (lastRule == null || !rule.hasInputsOfSettledRows(lastRule)) {
       rows.activateRows();
@@ -324,8 +322,9 @@ public final class GapTable {
   }
 
   SavedTable saveTable() {
+    RoundClock.Saved time = clock.saveClock(rows.hasJoinedColumns());
     return new SavedTable(
-        roundNumber, true, coverage, stallTimer.getState(), overflow.getSample(), rows);
+        roundNumber, true, coverage, stallTimer.getState(), time, overflow.getSample(), rows);
   }
 
   long getRoundNumber() {
@@ -352,7 +351,7 @@ public final class GapTable {
    * restored gap is confirmed before two further reads.
    */
   void restoreTable(SavedTable saved, long minRoundNumber, long nowNanos) {
-    agedNanos = nowNanos;
+    clock.restoreClock(saved.clock(), nowNanos);
     roundNumber = Math.max(minRoundNumber, saved.roundNumber());
     coverage = saved.coverage();
     stallTimer = new StallTimer(saved.stall());
@@ -398,7 +397,7 @@ public final class GapTable {
     }
     if (isNewHistory) {
       overflow.endOverflow();
-      watermarks.resetTo(Positions.NONE);
+      clock.forgetWatermarks();
       stallTimer = new StallTimer(StallTimer.Saved.NONE);
     }
     groupKeeper.addOfferedRows(rows, createFacts(false));

@@ -34,7 +34,14 @@ record JoinedGapRule(long watermark, long head, WatermarkHistory watermarks, lon
     }
     long position = joined.unexplainedPosition();
     long ageNanos = gap.ageNanos() + rule.computeStepNanos(gap, state, facts);
-    if (mayHaveMovedForward(position, last, gap.hasRecordOf(state), rule.historyFloor())) {
+    // Further rows move a count that is too low forward, but no worker is behind such a watermark.
+    boolean isLastingCount =
+        rule.claim() == WatermarkClaim.CONTIGUOUS
+            && join.hasCount()
+            && rule.isPositionClaimed(position)
+            && position > facts.verifiedPosition();
+    if (!isLastingCount
+        && mayHaveMovedForward(position, last, gap.hasRecordOf(state), rule.historyFloor())) {
       ageNanos = Math.min(ageNanos, watermarks.measureClaimNanos(position, readStartNanos));
     }
 
@@ -49,11 +56,15 @@ record JoinedGapRule(long watermark, long head, WatermarkHistory watermarks, lon
       return advanced;
     }
     Gap aged = advanced.withAge(ageNanos);
+    boolean isCountOff =
+        state.hasTrait(KeyState.Trait.OFFSET_COUNT)
+            && (isLastingCount || position <= rule.settledPosition());
     boolean isDue =
         gap.stage() == Stage.OPEN
             && joined.isJudged()
             && isClaimed(rule, aged, joined, facts)
             && ((rule.hasTimedOut(aged) && !rule.mayBeResuming(gap, state))
+                || isCountOff
                 || cannotBeInFlight(rule, aged, joined, facts));
     return isDue ? aged.withStage(Stage.CONFIRMED) : aged;
   }
@@ -111,6 +122,7 @@ record JoinedGapRule(long watermark, long head, WatermarkHistory watermarks, lon
     JoinedGap joined = gap.joined();
     return joined == null
         || !joined.hasCount()
+        || state.hasTrait(KeyState.Trait.EXACT_COUNT)
         || (state.validUntil() == Positions.MAX
             && (claim == WatermarkClaim.NONE || state.position() <= watermark));
   }
@@ -131,7 +143,7 @@ record JoinedGapRule(long watermark, long head, WatermarkHistory watermarks, lon
         rule.claim() == WatermarkClaim.NONE
             ? Math.max(watermark, facts.verifiedPosition())
             : watermark;
-    Gap kept = gap != null && keepsTarget(gap, state, join, rule.historyFloor()) ? gap : null;
+    Gap kept = gap != null && keepsTarget(gap, state, join, rule) ? gap : null;
     JoinedGap joined =
         new JoinedGap(
             kept == null ? join.cause() : kept.findCause(),
@@ -165,11 +177,15 @@ record JoinedGapRule(long watermark, long head, WatermarkHistory watermarks, lon
         gap == null ? GapGroup.NO_ID : gap.groupId());
   }
 
-  /** A finding names the entry that it was opened for, and trimming does not change a cause. */
-  private static boolean keepsTarget(Gap gap, KeyState state, JoinState join, long historyFloor) {
+  /**
+   * A finding names the entry that it was opened for. Trimming does not change a cause, unless it
+   * has hidden rows that may explain the record through that entry.
+   */
+  private static boolean keepsTarget(Gap gap, KeyState state, JoinState join, GapRule rule) {
     boolean isTrimmed =
         join.cause() == null
-            && Math.max(join.unexplainedPosition(), gap.position()) <= historyFloor
+            && !rule.hasHiddenEntries()
+            && Math.max(join.unexplainedPosition(), gap.position()) <= rule.historyFloor()
             && (gap.isOlderVersion() || gap.findCause() != null);
     return gap.hasGroup() || !join.isJudged() || (isTrimmed && gap.hasRecordOf(state));
   }

@@ -20,8 +20,14 @@ record SavedTable(
     boolean isWhole,
     Coverage coverage,
     StallTimer.Saved stall,
+    RoundClock.Saved clock,
     OverflowSample sample,
     TrackedKeyStore rows) {
+  private static final int IS_WHOLE = 1;
+
+  /** The tables of releases through 04327ffc have no clock. */
+  private static final int HAS_CLOCK = 2;
+
   /** Returns the table with at most {@code maxKeyCount} rows. Findings have the keys of groups. */
   SavedTable limitRows(int maxKeyCount) {
     if (rows.getSize() <= maxKeyCount) {
@@ -40,7 +46,8 @@ record SavedTable(
         });
     TrackedKeyStore selected = new TrackedKeyStore();
     oldest.forEach(selected::putRow);
-    return new SavedTable(roundNumber, false, coverage.forgetPositions(), stall, sample, selected);
+    return new SavedTable(
+        roundNumber, false, coverage.forgetPositions(), stall, clock, sample, selected);
   }
 
   /** Puts each key of a group into {@code target}, unless that has it in the same group. */
@@ -57,23 +64,32 @@ record SavedTable(
 
   void writeTable(CheckpointOutput output) throws IOException {
     output.writeLong(roundNumber);
-    output.writeBoolean(isWhole);
+    output.writeByte(HAS_CLOCK | (isWhole ? IS_WHOLE : 0));
     output.writeBoolean(coverage.anchor() != null);
     coverage.writeCoverage(output);
     output.writeLong(stall.verifiedPosition());
     output.writeLong(stall.idleNanos());
+    clock.writeClock(output);
     sample.writeSample(output);
     rows.writeRows(output);
   }
 
   static SavedTable readTable(CheckpointInput input) throws IOException {
     long roundNumber = input.readLong();
-    boolean isWhole = input.readBoolean();
+    int flags = input.readUnsignedByte();
     Coverage coverage = Coverage.readCoverage(input, input.readBoolean());
     StallTimer.Saved stall = new StallTimer.Saved(input.readPosition(), input.readLong());
+    RoundClock.Saved clock =
+        (flags & HAS_CLOCK) == 0 ? RoundClock.Saved.NONE : RoundClock.Saved.readClock(input);
     OverflowSample sample = new OverflowSample();
     sample.readSample(input);
     return new SavedTable(
-        roundNumber, isWhole, coverage, stall, sample, TrackedKeyStore.readRows(input));
+        roundNumber,
+        (flags & IS_WHOLE) != 0,
+        coverage,
+        stall,
+        clock,
+        sample,
+        TrackedKeyStore.readRows(input));
   }
 }

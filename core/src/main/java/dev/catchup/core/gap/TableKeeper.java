@@ -38,15 +38,15 @@ public final class TableKeeper {
   }
 
   /** Of a backup, which only running monitors hold. An agent ignores unknown versions. */
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
 
-  /** Differs only in that it has no rows of joined views. */
+  /** Versions 4 and 5 have no clock, and 4 has no rows of joined views. */
   private static final int MIN_FORMAT_VERSION = 4;
 
   /** Bounds a backup to about 520 KiB. A larger table survives whole only in its file. */
   private static final int MAX_BACKUP_KEY_COUNT = 4096;
 
-  private static final long BACKUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+  static final long BACKUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   /** While no row changes, a newer backup has no age to add, but costs bytes for each finding. */
   private static final long SETTLED_BACKUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);

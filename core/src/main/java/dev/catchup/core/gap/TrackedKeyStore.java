@@ -106,6 +106,10 @@ final class TrackedKeyStore {
     return changeCount;
   }
 
+  boolean hasJoinedColumns() {
+    return joinedColumns != null;
+  }
+
   boolean areAllRowsSettled() {
     return activeKeys == null ? table.getSize() == 0 : activeKeys.isEmpty();
   }

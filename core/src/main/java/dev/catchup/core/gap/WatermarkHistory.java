@@ -3,13 +3,18 @@ package dev.catchup.core.gap;
 import dev.catchup.spi.Positions;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * The recent watermarks of one copy. An entry may be in flight from when the watermark passes it,
  * however old its commit is. Not thread-safe.
  */
 public final class WatermarkHistory {
+  /** The watermark has not been below {@code position} for {@code ageNanos}. */
+  record Claim(long position, long ageNanos) {}
+
   /** Bounds the samples. A position settles up to this fraction of the timeout late. */
   private static final int MAX_SAMPLE_COUNT = 16;
 
@@ -62,6 +67,21 @@ public final class WatermarkHistory {
         .mapToLong(sample -> nowNanos - sample.nanos)
         .findFirst()
         .orElse(0);
+  }
+
+  /** Lists what {@link #measureClaimNanos} knows at {@code nowNanos}, the oldest first. */
+  List<Claim> listClaims(long nowNanos) {
+    List<Claim> claims = new ArrayList<>(List.of(new Claim(settledPosition, Long.MAX_VALUE)));
+    samples.forEach(sample -> claims.add(new Claim(sample.position, nowNanos - sample.nanos)));
+    return claims;
+  }
+
+  /** Makes an empty history continue from {@code claims}, which were listed at {@code nanos}. */
+  void restoreClaims(List<Claim> claims, long nanos, Duration timeout) {
+    for (Claim claim : claims) {
+      long ageNanos = Math.clamp(claim.ageNanos(), -timeout.toNanos(), timeout.toNanos());
+      recordWatermark(claim.position(), nanos - ageNanos, timeout);
+    }
   }
 
   /** Forgets every watermark, and continues from a settled {@code position}, which may be NONE. */

@@ -7,6 +7,7 @@ import dev.catchup.core.index.KeySets;
 import dev.catchup.core.index.KeyTable;
 import dev.catchup.core.index.RecordQueue;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -130,6 +131,20 @@ final class JoinIndex {
       rows.add(new KeyId(changes.getColumn(change, ROW_HIGH), changes.getColumn(change, ROW_LOW)));
     }
     return List.copyOf(rows);
+  }
+
+  /** Returns the position of the first change above {@code position}, or MAX. */
+  long findChangeAbove(long position) {
+    long low = changes.getFirstIndex();
+    for (long high = changes.getEndIndex(); low < high; ) {
+      long middle = (low + high) >>> 1;
+      if (changes.getColumn(middle, POSITION) > position) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low < changes.getEndIndex() ? changes.getColumn(low, POSITION) : Positions.MAX;
   }
 
   /** Drops the changes through {@code position}, and the groups that only they have kept. */

@@ -232,6 +232,17 @@ public final class JoinMaintainer implements JoinedRows {
   }
 
   @Override
+  public long findCountChangeAbove(long fromPosition) {
+    long first = Positions.MAX;
+    for (JoinedTable table : tables) {
+      if (tree.getNode(table.nodeIndex).kind() == JoinNode.Kind.COUNT) {
+        first = Math.min(first, table.index.findChangeAbove(fromPosition));
+      }
+    }
+    return first;
+  }
+
+  @Override
   public byte @Nullable [] findKeyBytes(int nodeIndex, KeyId row) {
     return tables.get(nodeIndex).shard.findKeyBytes(row);
   }

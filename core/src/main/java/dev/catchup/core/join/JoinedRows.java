@@ -45,6 +45,9 @@ public interface JoinedRows {
    */
   List<KeyId> listChangedRows(int nodeIndex, long joinKey, long position, int maxCount);
 
+  /** Returns the first position above {@code position} that changes a counted row, or MAX. */
+  long findCountChangeAbove(long position);
+
   /** Returns null for a row that was never written, or was deleted before the history begins. */
   byte @Nullable [] findKeyBytes(int nodeIndex, KeyId row);
 }

@@ -5,7 +5,7 @@ package dev.catchup.core.report;
  *
  * @param firstPosition 0, or the position below which the log was trimmed before it was read
  * @param head the source head, read after the copy's snapshot was taken
- * @param headTimeMillis the source agent's wall clock when it read {@code head}; for display only
+ * @param headTimeMillis the source agent's wall clock when it read {@code head}
  * @param watermark the copy's claim, or the inferred watermark; may exceed {@code head}
  * @param verifiedPosition {@code Positions.NONE} if no position can be proven
  */

@@ -79,6 +79,10 @@ public record KeyState(
 
     /** An undecodable version may explain the record, or one that the history has dropped. */
     UNKNOWN_VERSION(32768),
+    /** The counts of a busy joined record have steadily been the source's at the watermark. */
+    EXACT_COUNT(1 << 16),
+    /** Only counts are wrong, by an offset that they have kept while the watermark moved. */
+    OFFSET_COUNT(1 << 17),
     /** The record may be a recent version, which the history's size limit has dropped. */
     SHORT_HISTORY(1 << 18),
     /** The source's retained log shows that the record is no such version. */

@@ -115,6 +115,23 @@ class LinkedRowTest {
     assertThat(fixture.runRounds(2).progress().verifiedPosition()).isEqualTo(fixture.head);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"CONTIGUOUS", "MAX_APPLIED"})
+  void confirmsNoGapOfCopyThatStopsWithinTwoUpdatesInARow(Claim watermark) {
+    loadTable(watermark, 1, 100);
+    commitChanges(new Change(100, 101));
+    commitChanges(new Change(101, 102));
+    removeCopyRow(100);
+    fixture.runRounds(60);
+    addCopyRow(100);
+    applyTransactions(1);
+    removeCopyRow(101);
+
+    for (int round = 0; round < 100; round++) {
+      assertThat(fixture.runRound().gaps().groups()).noneMatch(GapGroup::isConfirmed);
+    }
+  }
+
   @Test
   void followsRowThatOneTransactionUpdatesRepeatedly() {
     loadTable(Claim.CONTIGUOUS, 1, 100, 1000);

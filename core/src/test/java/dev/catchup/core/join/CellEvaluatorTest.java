@@ -121,6 +121,27 @@ class CellEvaluatorTest {
     assertThat(evaluateRecord(position, 0, 20_001 * unit).isCorrupt()).isTrue();
   }
 
+  /** A parallel applier has added the array of the new key, and not yet removed that of the old. */
+  @Test
+  void excusesBothArraysOfAMoveUntilItsPosition() {
+    createRoot(Kind.VALUES);
+    writeChild(1, hashKey(10) + hashKey(11));
+    writeChild(2, hashKey(12));
+    fixture.writeRow(++position, 1, 3, new Row(hashKey(7), hashKey(13) + hashKey(14), 0));
+    fixture.writeRow(++position, 1, 4, new Row(hashKey(7), hashKey(12), 0));
+    for (long joinKey : List.of(hashKey(7), JOIN_KEY, hashKey(7))) {
+      fixture.writeRow(++position, 0, 0, new Row(BaseVersion.ROOT_KEY, hashKey(2), joinKey));
+    }
+
+    CellVerdict verdict =
+        evaluateRecord(
+            position - 1,
+            0,
+            IntStream.rangeClosed(10, 14).mapToLong(JoinFixture::hashKey).toArray());
+
+    assertThat(verdict.state().unexplainedPosition()).isEqualTo(position);
+  }
+
   private void createRoot(Kind childKind) {
     fixture =
         new JoinFixture(

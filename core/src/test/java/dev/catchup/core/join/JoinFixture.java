@@ -78,6 +78,10 @@ final class JoinFixture {
 
   /** A null {@code row} deletes. */
   void writeRow(long position, int node, int id, Row row) {
+    writeRow(position, node, id, row, position);
+  }
+
+  void writeRow(long position, int node, int id, Row row, long commitNanos) {
     rows.get(node).compute(id, (_, _) -> row);
     shards
         .get(node)
@@ -86,7 +90,7 @@ final class JoinFixture {
             hashId(id),
             String.valueOf(id).getBytes(UTF_8),
             row == null ? null : new long[] {row.joinKey, row.cellHash, row.childKey},
-            position);
+            commitNanos);
   }
 
   long computeFingerprint(int id) {

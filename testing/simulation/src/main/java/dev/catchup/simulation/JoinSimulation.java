@@ -18,6 +18,10 @@ import java.util.stream.Stream;
  * change and every fault must be found, and a repair.
  */
 final class JoinSimulation {
+  /** In the seeds from this one on, the two busy rows also move, until the history is trimmed. */
+  static final long FIRST_BUSY_MOVE_SEED = Simulation.FIRST_JOIN_SEED + 1_000_000_000;
+
+  private static final long BUSY_PHASE_MILLIS = 150_000;
   private static final long START_PHASE_MILLIS = 8_000;
   private static final long FAULT_PHASE_MILLIS = 90_000;
   private static final long RECOVERY_TIMEOUT_MILLIS = 200_000;
@@ -40,24 +44,32 @@ final class JoinSimulation {
   private final Scheduler scheduler;
   private final Parameters parameters = new Parameters();
   private final JoinWorld world;
+
+  /** Whether join keys and counts keep changing, in a phase before the faults must be found. */
+  private final boolean hasBusyMoves;
+
+  private boolean isMoving;
   private boolean hasUndecodableRow;
   private boolean isRepaired;
 
   JoinSimulation(long seed, Scheduler scheduler) {
     this.scheduler = scheduler;
     random = new SplittableRandom(seed);
+    hasBusyMoves = seed >= FIRST_BUSY_MOVE_SEED;
+    isMoving = hasBusyMoves;
     parameters.watermarkKind = pickElement(WATERMARK_KINDS);
     parameters.hasShortHistory = random.nextInt(8) == 0;
     parameters.hasLowGapLimit = random.nextInt(6) == 0;
+    JoinView view = pickElement(List.of(JoinView.values()));
     world =
         new JoinWorld(
             scheduler,
             random,
             parameters,
-            pickElement(List.of(JoinView.values())),
+            view,
             pickElement(List.of(JoinApplier.Behavior.values())),
             random
-                .ints(JoinApplier.WORKER_COUNT, 0, random.nextBoolean() ? 4 : DELAYS_MILLIS.length)
+                .ints(JoinApplier.WORKER_COUNT, 0, hasShortDelays(view) ? 4 : DELAYS_MILLIS.length)
                 .mapToLong(index -> DELAYS_MILLIS[index])
                 .toArray());
   }
@@ -77,9 +89,18 @@ final class JoinSimulation {
         random.nextInt(4) == 0 ? 2 : 0, _ -> world.applier.replayEntries(random.nextLong(40)));
     scheduleEvents(random.nextInt(1 << random.nextInt(1, 4)), world.nodeFaults::injectFault);
     world.advanceTime(FAULT_PHASE_MILLIS + 1_000);
+    if (hasBusyMoves) {
+      world.advanceTime(BUSY_PHASE_MILLIS);
+      isMoving = false;
+    }
     findFaults();
     repairCopy();
     return new Simulation.Totals(0, world.checker.getFindingCount());
+  }
+
+  /** The oracle's time grows exponentially with the pending moves of the deepest view. */
+  private boolean hasShortDelays(JoinView view) {
+    return random.nextBoolean() || (hasBusyMoves && view == JoinView.CATALOG);
   }
 
   private void scheduleWrites() {
@@ -96,7 +117,7 @@ final class JoinSimulation {
         HOT_WRITE_INTERVAL_MILLIS,
         () -> {
           if (!isRepaired) {
-            hotRows.forEach(row -> world.source.commitWrites(List.of(row), false));
+            hotRows.forEach(row -> world.source.commitWrites(List.of(row), isMoving));
           }
         });
     hasUndecodableRow = random.nextInt(10) == 0;
@@ -113,7 +134,7 @@ final class JoinSimulation {
               entry.millis() < FAULT_PHASE_MILLIS && random.nextDouble() < skipProbability;
           if (isSkipped) {
             scheduler.trace(() -> "skip position=" + entry.position() + " key=" + key);
-            world.checker.recordSkip(key, entry.position());
+            world.checker.recordDataFault();
           }
           return isSkipped;
         });

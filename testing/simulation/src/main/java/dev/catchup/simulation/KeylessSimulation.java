@@ -49,6 +49,7 @@ final class KeylessSimulation {
         random.nextBoolean() ? SourceKind.TABLE : SourceKind.TABLE_WITH_DURABLE_SLOTS;
     parameters.keyCount = Keys.KEY_COUNT;
     parameters.hasPositions = false;
+    parameters.isKeyless = true;
     parameters.watermarkKind =
         random.nextInt(4) > 0 ? WatermarkKind.CONTIGUOUS : WatermarkKind.MAX_APPLIED;
     applyDelayMillis = random.nextBoolean() ? 0 : random.nextLong(10_000);

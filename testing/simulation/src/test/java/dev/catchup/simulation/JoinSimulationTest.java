@@ -1,7 +1,6 @@
 package dev.catchup.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.core.finding.Finding;
 import dev.catchup.core.report.Cause;
@@ -32,6 +31,7 @@ import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JoinSimulationTest {
@@ -52,24 +52,23 @@ class JoinSimulationTest {
     assertThat(findingCount).as("findings that the faults led to").isGreaterThan(SEED_COUNT / 5);
   }
 
+  @Test
+  void keepsEveryInvariantWhileRowsKeepMoving() {
+    List<String> failures = new ArrayList<>();
+
+    Simulation.runSeeds(JoinSimulation.FIRST_BUSY_MOVE_SEED, SEED_COUNT / 5, failures::add);
+
+    assertThat(failures).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(
       longs = {
         577, 1321, 1322, 2796, 5155, 5536, 5612, 6392, 100124, 200598, 201645, 307541, 313998,
-        303785, 318711, 406363, 507117, 516584, 715217
+        303785, 318711, 406363, 507117, 516584, 715217, 900775, 900777
       })
   void keepsEveryInvariantForEarlierFailures(long offset) {
     Simulation.runSeed(Simulation.FIRST_JOIN_SEED + offset, null);
-  }
-
-  /**
-   * Expected to fail (joins-r6-2): later rows explain the record through its finding's position.
-   */
-  @ParameterizedTest
-  @ValueSource(longs = {900775, 900777})
-  void failsForAPositionThatLaterRowsExplain(long offset) {
-    assertThatThrownBy(() -> Simulation.runSeed(Simulation.FIRST_JOIN_SEED + offset, null))
-        .hasMessageContaining("P2_FINDING_NAMES_INCORRECT_KEY");
   }
 
   @Test
@@ -165,6 +164,59 @@ class JoinSimulationTest {
     world.advanceTime(30_000);
 
     assertThat(getVerdict().findings()).extracting(Finding::id).containsExactly(findingId);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CONTIGUOUS", "MAX_APPLIED"})
+  void findsWrongCountOfABusyGroupAndClosesItsFindingAfterARecount(WatermarkKind watermarkKind) {
+    startWorld(JoinView.LISTING, Behavior.PARALLEL, watermarkKind, 3_000);
+    repeatWrite(count -> world.source.commitValue(new RowId("documents", 1), "folder", count % 2));
+    world.advanceTime(20_000);
+    skipEntries((entry, _) -> entry.id().equals(DOCUMENT));
+    world.source.commitRows(Map.of(DOCUMENT, Optional.empty()));
+
+    assertThat(recordStatuses(63)).contains(Status.MISSING);
+    long findingId = getVerdict().findings().getFirst().id();
+    world.advanceTime(60_000);
+    assertThat(getVerdict().findings()).extracting(Finding::id).containsExactly(findingId);
+
+    world.applier.loadCopy();
+    world.advanceTime(60_000);
+    assertThat(recordStatuses(60)).containsExactly(Status.CAUGHT_UP);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CONTIGUOUS", "MAX_APPLIED"})
+  void findsForeignElementWhileAnotherOneComesAndGoes(WatermarkKind watermarkKind) {
+    startWorld(JoinView.CATALOG, Behavior.PARALLEL, watermarkKind, 2_000);
+    for (int id = 0; id < 2; id++) {
+      putRow("labels", id, Map.of("name", id));
+      putRow("tags", id, Map.of("document", 0, "label", id));
+    }
+    world.advanceTime(10_000);
+    repeatWrite(count -> world.source.commitValue(new RowId("tags", 1), "document", count % 2));
+    world.advanceTime(100_000);
+    world.checker.recordDataFault();
+
+    world.applier.addForeignValue(0, "labels_name");
+
+    assertThat(recordStatuses(60)).contains(Status.MISSING);
+  }
+
+  @Test
+  void namesTheGapOfABusyRecordInTimeThroughARestartOfTheCopyAgent() {
+    startWorld(JoinView.SEARCH, Behavior.PARALLEL, WatermarkKind.MAX_APPLIED);
+    repeatWrite(count -> world.source.commitValue(DOCUMENT, "title", 100 + count));
+    world.advanceTime(100_000);
+    world.checker.recordDataFault();
+    world.applier.addForeignValue(0, "folders_name");
+    world.advanceTime(30_000);
+
+    world.cluster.getOwner().kill();
+    world.advanceTime(1_000);
+    world.cluster.getOwner().start();
+
+    assertThat(recordStatuses(30)).contains(Status.MISSING);
   }
 
   @Test

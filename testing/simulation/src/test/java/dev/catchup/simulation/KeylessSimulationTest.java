@@ -1,7 +1,6 @@
 package dev.catchup.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -26,11 +25,23 @@ class KeylessSimulationTest {
     Simulation.runSeed(Simulation.FIRST_KEYLESS_SEED + seedOffset, null);
   }
 
-  /** Expected to fail (rows-r9-1). */
   @Test
-  void failsToConfirmLostRowWithPendingUpdatesInTime() {
-    assertThatThrownBy(() -> Simulation.runSeed(Simulation.FIRST_KEYLESS_SEED + 748, null))
-        .hasMessageContaining("P2_GAP_IS_REPORTED_IN_TIME");
+  void confirmsLostRowWithPendingUpdatesInTime() {
+    Simulation.runSeed(Simulation.FIRST_KEYLESS_SEED + 748, null);
+  }
+
+  /** In each, a new snapshot has the wrong number of equal rows that the copy had before it. */
+  @ParameterizedTest
+  @ValueSource(ints = {10029, 10216})
+  void verifiesNoDamagedPositionBelowASnapshot(int seedOffset) {
+    Simulation.runSeed(Simulation.FIRST_KEYLESS_SEED + seedOffset, null);
+  }
+
+  /** In each, the key of a finding becomes correct while the copy is behind a new snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {10129, 10271, 10931})
+  void keepsFindingOfEqualRowsThroughANewSnapshot(int seedOffset) {
+    Simulation.runSeed(Simulation.FIRST_KEYLESS_SEED + seedOffset, null);
   }
 
   @Test

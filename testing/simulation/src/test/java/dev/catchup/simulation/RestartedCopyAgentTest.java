@@ -6,7 +6,6 @@ import dev.catchup.simulation.node.CopyAgentNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P2's clock runs while a copy agent that has restarted reads its store. */
 class RestartedCopyAgentTest {
@@ -32,9 +31,8 @@ class RestartedCopyAgentTest {
     }
   }
 
-  /** Each crash loses the age since the last backup. Only the downtime stops P2's clock. */
+  /** Each crash comes before the next backup. Only the downtime stops P2's clock. */
   @Test
-  @ExpectedToFail(value = "K99", withExceptions = AssertionError.class)
   void namesSkipInTimeThroughACrashLoop() {
     Scenario scenario = new Scenario(0, _ -> {}).startNodes();
     scenario.applier.addSkipRule(entry -> entry.key() == 0);

@@ -38,11 +38,17 @@ final class CellEnumerator {
   /**
    * Until when some rows can be read as being in the join, and as being excluded by a required
    * node. Exactly one of the two is open.
+   *
+   * @param firstMove see {@link CellSet#firstDeparture}
    */
   private record Presence(
-      VersionEnd presentEnd, VersionEnd absentEnd, VersionEnd lastMove, VersionEnd undecodableEnd) {
-    static final Presence ALWAYS = new Presence(OPEN, NONE, NONE, NONE);
-    static final Presence NEVER = new Presence(NONE, OPEN, NONE, NONE);
+      VersionEnd presentEnd,
+      VersionEnd absentEnd,
+      VersionEnd lastMove,
+      VersionEnd firstMove,
+      VersionEnd undecodableEnd) {
+    static final Presence ALWAYS = new Presence(OPEN, NONE, NONE, NONE, NONE);
+    static final Presence NEVER = new Presence(NONE, OPEN, NONE, NONE, NONE);
 
     Presence requireAlso(Presence other) {
       return combineWith(
@@ -58,12 +64,13 @@ final class CellEnumerator {
           selectEarlier(absentEnd, other.absentEnd));
     }
 
-    /** Adds another version of the same row, which lasts until {@code end}. */
-    Presence addVersion(Presence version, VersionEnd end) {
+    /** Adds an earlier version of the same row, which lasts until {@code end}. */
+    Presence addVersion(Presence version, VersionEnd end, boolean hasMoved, boolean isMatch) {
       return new Presence(
           selectLater(presentEnd, selectEarlier(end, version.presentEnd)),
           selectLater(absentEnd, selectEarlier(end, version.absentEnd)),
           selectLater(lastMove, selectEarlier(end, version.lastMove)),
+          !isMatch ? NONE : hasMoved ? end : selectLater(firstMove, version.firstMove),
           selectLater(undecodableEnd, selectEarlier(end, version.undecodableEnd)));
     }
 
@@ -73,6 +80,7 @@ final class CellEnumerator {
           newPresentEnd,
           newAbsentEnd,
           selectLater(lastMove, other.lastMove),
+          selectLater(firstMove, other.firstMove),
           selectLater(undecodableEnd, other.undecodableEnd));
     }
   }
@@ -80,14 +88,17 @@ final class CellEnumerator {
   private final JoinedRows rows;
   private final JoinTree tree;
   private final long floor;
+  private final boolean readsOnlyFloor;
   private final int[][] requiredChildren;
   private final int[] containers;
   private final Map<Walk, CellSet> cellsByWalk = new HashMap<>();
   private final Map<Group, Presence> presencesByGroup = new HashMap<>();
   private int visitCount;
 
-  CellEnumerator(JoinedRows rows, long floor) {
+  /** If {@code readsOnlyFloor}, every row is read as of {@code floor}, as if that were the head. */
+  CellEnumerator(JoinedRows rows, long floor, boolean readsOnlyFloor) {
     this.rows = rows;
+    this.readsOnlyFloor = readsOnlyFloor;
     this.floor = floor;
     tree = rows.getTree();
     containers = IntStream.range(0, tree.nodes().size()).map(tree::findContainer).toArray();
@@ -149,7 +160,8 @@ final class CellEnumerator {
     boolean isContainer = containers[walk.target.nodeIndex()] == nodeIndex;
     CellSet.Choice choice = new CellSet.Choice();
     BaseVersion next = null;
-    for (BaseVersion version : listVersions(nodeIndex, row).reversed()) {
+    VersionEnd firstMove = NONE;
+    for (BaseVersion version : listChoices(nodeIndex, row).reversed()) {
       VersionEnd end = findEnd(walk.group, row, version, next);
       boolean isMatch = isMatch(version, walk.group);
       boolean hasMoved =
@@ -158,6 +170,7 @@ final class CellEnumerator {
                   || (isContainer && isMatch && version.elementKey() != next.elementKey()));
       if (hasMoved && (!isTarget || requiredChildren[nodeIndex].length > 0)) {
         choice.addMove(end, isMatch);
+        firstMove = isMatch ? end : NONE;
       }
       if (version.isUndecodable()) {
         choice.addUndecodable(end);
@@ -168,9 +181,11 @@ final class CellEnumerator {
           || (isTarget && isMatch && version.cellHash() != next.cellHash())) {
         Presence presence =
             isMatch ? findRequiredRows(nodeIndex, version, childIndex) : Presence.NEVER;
-        if (!presence.presentEnd.isNone()) {
-          choice.addAlternative(
-              visitVersion(walk, version, childIndex), selectEarlier(end, presence.presentEnd));
+        CellSet cells =
+            presence.presentEnd.isNone() ? CellSet.EMPTY : visitVersion(walk, version, childIndex);
+        choice.addAlternative(cells, selectEarlier(end, presence.presentEnd));
+        if (next == null) {
+          firstMove = selectLater(presence.firstMove, cells.firstDeparture());
         }
         choice.addAlternative(CellSet.EMPTY, selectEarlier(end, presence.absentEnd));
         choice.addMove(selectEarlier(end, presence.lastMove), true);
@@ -178,7 +193,7 @@ final class CellEnumerator {
       }
       next = version;
     }
-    return choice.createSet(row.high(), isTarget);
+    return choice.createSet(row.high(), isTarget, firstMove);
   }
 
   private CellSet visitVersion(Walk walk, BaseVersion version, int childIndex) {
@@ -231,30 +246,29 @@ final class CellEnumerator {
             presence.presentEnd,
             presence.absentEnd,
             selectLater(presence.lastMove, lastChange),
+            presence.firstMove,
             presence.undecodableEnd);
     presencesByGroup.put(group, presence);
     return presence;
   }
 
   private Presence findPresence(Group group, KeyId row) {
-    Presence presence = new Presence(NONE, NONE, NONE, NONE);
+    Presence presence = new Presence(NONE, NONE, NONE, NONE, NONE);
     BaseVersion next = null;
-    for (BaseVersion version : listVersions(group.nodeIndex, row).reversed()) {
+    for (BaseVersion version : listChoices(group.nodeIndex, row).reversed()) {
       VersionEnd end = findEnd(group, row, version, next);
       boolean isMatch = isMatch(version, group);
-      boolean hasNewChildKey =
-          next != null && isMatch && isMatch(next, group) && hasMoved(version, next, group, -1);
-      presence =
-          presence
-              .addVersion(
-                  isMatch ? findRequiredRows(group.nodeIndex, version, -1) : Presence.NEVER, end)
-              .addVersion(
-                  new Presence(
-                      NONE,
-                      NONE,
-                      hasNewChildKey ? OPEN : NONE,
-                      version.isUndecodable() ? OPEN : NONE),
-                  end);
+      boolean hasMoved = next != null && hasMoved(version, next, group, -1);
+      boolean hasNewChildKey = next != null && hasMoved && isMatch && isMatch(next, group);
+      Presence own =
+          new Presence(
+              OPEN,
+              NONE,
+              hasNewChildKey ? OPEN : NONE,
+              NONE,
+              version.isUndecodable() ? OPEN : NONE);
+      Presence required = isMatch ? findRequiredRows(group.nodeIndex, version, -1) : Presence.NEVER;
+      presence = presence.addVersion(required.requireAlso(own), end, hasMoved, isMatch);
       next = version;
     }
     return presence;
@@ -304,6 +318,11 @@ final class CellEnumerator {
   private List<KeyId> listChangedRows(Group group) {
     return checkRowCount(
         rows.listChangedRows(group.nodeIndex, group.joinKey, floor, MAX_VISIT_COUNT));
+  }
+
+  private List<BaseVersion> listChoices(int nodeIndex, KeyId row) {
+    List<BaseVersion> versions = listVersions(nodeIndex, row);
+    return readsOnlyFloor ? versions.subList(0, 1) : versions;
   }
 
   private List<BaseVersion> listVersions(int nodeIndex, KeyId row) {

@@ -15,10 +15,12 @@ import dev.catchup.spi.JoinTree;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,7 @@ public final class CellEvaluator {
   private static final long MAX_CACHED_VISIT_COUNT = 1 << 18;
 
   /** The outcome of one node, and what decides whether another way to compare it may help. */
-  private record NodeOutcome(CellOutcome cells, boolean hasSeveralRows) {}
+  private record NodeOutcome(CellOutcome cells, boolean hasSeveralRows, boolean hasOnlyScalars) {}
 
   /** Which moves in flight explain a wrong cell. */
   private enum MoveRule {
@@ -48,7 +50,9 @@ public final class CellEvaluator {
     /** For the sum of a collection, so that an arriving row cannot explain a foreign value. */
     DEPARTURE_IF_CORRUPT,
     /** A move that brings several equal terms, as for a count, may be half applied. */
-    ANY
+    ANY,
+    /** Like ANY, for values that may be the elements of arrays, and so equal no row. */
+    ANY_OF_ARRAYS
   }
 
   private final JoinedRows rows;
@@ -58,6 +62,9 @@ public final class CellEvaluator {
   private final Map<Long, CellEnumerator> enumeratorsByFloor = new HashMap<>();
   private final Map<VersionEnd, Cause> causesByEnd = new HashMap<>();
   private long cachedVisitCount;
+
+  /** Of the record that is being judged. */
+  private boolean readsFormerRows;
 
   /** {@code derived} is the log that is derived from {@code rows}. */
   public CellEvaluator(JoinedRows rows, SourceShard derived) {
@@ -78,10 +85,11 @@ public final class CellEvaluator {
       enumeratorsByFloor.clear();
       cachedVisitCount = 0;
     }
+    readsFormerRows = false;
     HeldCells held = new HeldCells(tree, rowsIndex, record);
     CellOutcome outcome = CellOutcome.CURRENT;
     List<String> fieldNames = new ArrayList<>();
-    boolean hasCount = false;
+    Set<JoinNode.Kind> wrongKinds = EnumSet.noneOf(JoinNode.Kind.class);
     for (int nodeIndex = 0; nodeIndex < tree.nodes().size(); nodeIndex++) {
       JoinNode node = tree.getNode(nodeIndex);
       NodeCells target = new NodeCells(nodeIndex, node.kind(), false);
@@ -90,11 +98,11 @@ public final class CellEvaluator {
         outcome = outcome.addCells(own);
         if (own.correctEnd().position() <= threshold) {
           fieldNames.addAll(node.fieldNames());
-          hasCount |= node.kind() == JoinNode.Kind.COUNT;
+          wrongKinds.add(node.kind());
         }
       }
     }
-    return createVerdict(outcome, threshold, hasCount, List.copyOf(fieldNames));
+    return createVerdict(outcome, threshold, wrongKinds, List.copyOf(fieldNames));
   }
 
   /**
@@ -115,11 +123,13 @@ public final class CellEvaluator {
     }
     // The record may lack an earlier entry too, but only this one's claim dates the gap safely.
     JoinState state = new JoinState(lastPosition, true, false, null);
-    return Optional.of(new CellVerdict(Positions.NONE, state, false, !isOlderVersion, List.of()));
+    return Optional.of(
+        new CellVerdict(Positions.NONE, state, false, !isOlderVersion, false, false, List.of()));
   }
 
   private CellVerdict createVerdict(
-      CellOutcome outcome, long threshold, boolean hasCount, List<String> fieldNames) {
+      CellOutcome outcome, long threshold, Set<JoinNode.Kind> wrongKinds, List<String> fieldNames) {
+    boolean hasCount = wrongKinds.contains(JoinNode.Kind.COUNT);
     VersionEnd correctEnd = outcome.correctEnd();
     VersionEnd end = outcome.explainedEnd();
     return new CellVerdict(
@@ -131,6 +141,8 @@ public final class CellEvaluator {
             outcome.isCorrupt() ? null : findCause(end)),
         end.position() > threshold && outcome.unknownEnd().position() > threshold,
         outcome.isCorrupt(),
+        hasCount && wrongKinds.size() == 1,
+        readsFormerRows,
         fieldNames);
   }
 
@@ -154,16 +166,16 @@ public final class CellEvaluator {
    * array. So the values are also compared as one cell, which is exact but has more combinations.
    */
   private CellOutcome evaluateNode(KeyId key, HeldCells held, NodeCells target, long threshold) {
-    NodeOutcome found = searchHistory(key, held, target, threshold);
+    NodeOutcome found = searchHistory(key, held, target, threshold, selectMoveRule(target, held));
     CellOutcome values = found.cells;
     if (target.kind() != JoinNode.Kind.VALUES
         || values.correctEnd().isOpen()
         || (found.hasSeveralRows && !values.isCorrupt())) {
       return values;
     }
-    CellOutcome whole =
-        searchHistory(key, held, new NodeCells(target.nodeIndex(), target.kind(), true), threshold)
-            .cells;
+    NodeCells sum = new NodeCells(target.nodeIndex(), target.kind(), true);
+    MoveRule moveRule = found.hasOnlyScalars ? MoveRule.NONE : MoveRule.DEPARTURE_IF_CORRUPT;
+    CellOutcome whole = searchHistory(key, held, sum, threshold, moveRule).cells;
     if (!found.hasSeveralRows) {
       return whole.addExplanation(values, whole.correctEnd());
     }
@@ -175,19 +187,25 @@ public final class CellEvaluator {
   }
 
   /** Lowers the floor until versions explain every cell, so a busy row costs only recent ones. */
-  private NodeOutcome searchHistory(KeyId key, HeldCells held, NodeCells target, long threshold) {
+  private NodeOutcome searchHistory(
+      KeyId key, HeldCells held, NodeCells target, long threshold, MoveRule moveRule) {
     List<HeldCells.Claim> claims = held.listClaims(target);
     long minFloor = findFloor(rows, derived);
-    NodeOutcome last = new NodeOutcome(new CellOutcome(NONE, NONE, NONE, false), true);
+    NodeOutcome last = new NodeOutcome(new CellOutcome(NONE, NONE, NONE, false), true, false);
     long floor = Math.max(threshold, minFloor);
     long lastFloor = floor + 1;
     for (long entryCount = FIRST_ENTRY_COUNT; ; ) {
       CellEnumerator enumerator =
-          enumeratorsByFloor.computeIfAbsent(floor, position -> new CellEnumerator(rows, position));
+          enumeratorsByFloor.computeIfAbsent(
+              floor, position -> new CellEnumerator(rows, position, false));
       try {
         CellSet cells = enumerator.enumerateCells(key, target);
+        readsFormerRows |= !cells.lastDeparture().isNone();
+        boolean hasOnlyScalars =
+            moveRule == MoveRule.ANY_OF_ARRAYS && claims.stream().allMatch(cells::hasOnlyScalars);
         CellOutcome outcome =
-            compareClaims(key, claims, target, cells, enumerator, selectMoveRule(target, held));
+            compareClaims(
+                key, claims, target, cells, enumerator, hasOnlyScalars ? MoveRule.ANY : moveRule);
         if (target.nodeIndex() == JoinTree.ROOT_INDEX && held.lacksRoot()) {
           // An applier that writes each table's fields apart has such a row while a record comes or
           // goes.
@@ -197,7 +215,9 @@ public final class CellEvaluator {
         }
         last =
             new NodeOutcome(
-                outcome.addUnknownVersions(cells.undecodableEnd()), cells.hasSeveralRows());
+                outcome.addUnknownVersions(cells.undecodableEnd()),
+                cells.hasSeveralRows(),
+                hasOnlyScalars);
         if (!outcome.correctEnd().isNone()
             || floor == minFloor
             || !cells.undecodableEnd().isNone()) {
@@ -205,7 +225,9 @@ public final class CellEvaluator {
         }
       } catch (EnumerationLimitException _) {
         return new NodeOutcome(
-            last.cells.addUnknownVersions(VersionEnd.createBound(lastFloor)), last.hasSeveralRows);
+            last.cells.addUnknownVersions(VersionEnd.createBound(lastFloor)),
+            last.hasSeveralRows,
+            last.hasOnlyScalars);
       } finally {
         cachedVisitCount += enumerator.getVisitCount();
       }
@@ -217,12 +239,12 @@ public final class CellEvaluator {
 
   /** A move can remove or repeat a record, but an applier finds the root by its key. */
   private MoveRule selectMoveRule(NodeCells target, HeldCells held) {
-    if (target.nodeIndex() == JoinTree.ROOT_INDEX && (rowsIndex >= 0 || held.getRowCount() == 1)) {
-      return MoveRule.NONE;
+    if (target.nodeIndex() == JoinTree.ROOT_INDEX) {
+      return rowsIndex >= 0 || held.getRowCount() == 1
+          ? MoveRule.NONE
+          : MoveRule.DEPARTURE_IF_CORRUPT;
     }
-    return target.isWhole() || target.nodeIndex() == JoinTree.ROOT_INDEX
-        ? MoveRule.DEPARTURE_IF_CORRUPT
-        : MoveRule.ANY;
+    return target.kind() == JoinNode.Kind.VALUES ? MoveRule.ANY_OF_ARRAYS : MoveRule.ANY;
   }
 
   private CellOutcome compareClaims(
@@ -298,7 +320,9 @@ public final class CellEvaluator {
         switch (moveRule) {
           case NONE -> NONE;
           case DEPARTURE_IF_CORRUPT -> isCorrupt ? cells.lastDeparture() : totals.lastMove();
-          case ANY -> selectLater(isCorrupt ? cells.lastDeparture() : NONE, totals.lastMove());
+          case ANY -> selectLater(isCorrupt ? cells.firstDeparture() : NONE, totals.lastMove());
+          case ANY_OF_ARRAYS ->
+              selectLater(isCorrupt ? cells.lastDeparture() : NONE, totals.lastMove());
         };
     return outcome.addCells(new CellOutcome(end, selectLater(end, move), NONE, isCorrupt));
   }

@@ -8,8 +8,10 @@ import dev.catchup.spi.JoinTree;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -18,7 +20,9 @@ import java.util.function.Function;
  * @param cellsByPath for each path to a row whose versions are different cells, their IDs in place
  *     of totals. A record must have one of them, unless 0 is among them
  * @param lastDeparture the last move that took a row from a join key. Until it is applied, the
- *     record may have content from that key which is older than any version here
+ *     record may have the content of both keys
+ * @param firstDeparture of the rows that the record had at the floor, the last first move. Until it
+ *     is applied, the record may have content which is older than any version here
  * @param undecodableEnd the end of the last version that could not be decoded
  * @param hasSeveralRows whether a join key on the way has had more than one row
  */
@@ -26,9 +30,10 @@ record CellSet(
     Map<Long, CellTotals> totalsByCell,
     Map<Long, CellTotals> cellsByPath,
     VersionEnd lastDeparture,
+    VersionEnd firstDeparture,
     VersionEnd undecodableEnd,
     boolean hasSeveralRows) {
-  static final CellSet EMPTY = new CellSet(Map.of(), Map.of(), NONE, NONE, false);
+  static final CellSet EMPTY = new CellSet(Map.of(), Map.of(), NONE, NONE, NONE, false);
 
   /** Collects the versions of one row, of which a record reflects exactly one. */
   static final class Choice {
@@ -57,7 +62,7 @@ record CellSet(
     }
 
     /** {@code isTarget} if the row itself supplies the cells. */
-    CellSet createSet(long rowHash, boolean isTarget) {
+    CellSet createSet(long rowHash, boolean isTarget, VersionEnd firstMove) {
       boolean hasSeveralRows = false;
       for (Alternative alternative : alternatives) {
         hasSeveralRows |= alternative.cells.hasSeveralRows;
@@ -73,7 +78,13 @@ record CellSet(
       } else if (alternatives.stream().anyMatch(each -> !each.cells.cellsByPath.isEmpty())) {
         cellsByPath = extendPaths(mergeAlternatives(CellSet::cellsByPath), rowHash);
       }
-      return new CellSet(totalsByCell, cellsByPath, lastDeparture, undecodableEnd, hasSeveralRows);
+      return new CellSet(
+          totalsByCell,
+          cellsByPath,
+          lastDeparture,
+          selectEarlier(firstMove, lastDeparture),
+          undecodableEnd,
+          hasSeveralRows);
     }
 
     /** Each version of the target's row has at most one cell. */
@@ -136,7 +147,8 @@ record CellSet(
   static CellSet createCurrent(long cell, long total) {
     return total == 0
         ? EMPTY
-        : new CellSet(Map.of(cell, CellTotals.createCurrent(total)), Map.of(), NONE, NONE, false);
+        : new CellSet(
+            Map.of(cell, CellTotals.createCurrent(total)), Map.of(), NONE, NONE, NONE, false);
   }
 
   /** Returns the cells of a record that reflects each of {@code rows}. */
@@ -148,10 +160,12 @@ record CellSet(
     Map<Long, List<CellTotals>> termsBySharedCell = new HashMap<>();
     Map<Long, CellTotals> cellsByPath = new HashMap<>();
     VersionEnd lastDeparture = NONE;
+    VersionEnd firstDeparture = NONE;
     VersionEnd undecodableEnd = NONE;
     for (CellSet row : rows) {
       cellsByPath.putAll(row.cellsByPath);
       lastDeparture = selectLater(lastDeparture, row.lastDeparture);
+      firstDeparture = selectLater(firstDeparture, row.firstDeparture);
       undecodableEnd = selectLater(undecodableEnd, row.undecodableEnd);
       row.totalsByCell.forEach(
           (cell, totals) -> {
@@ -164,7 +178,33 @@ record CellSet(
           });
     }
     termsBySharedCell.forEach((cell, terms) -> sums.put(cell, CellTotals.addTerms(terms)));
-    return new CellSet(sums, cellsByPath, lastDeparture, undecodableEnd, true);
+    return new CellSet(sums, cellsByPath, lastDeparture, firstDeparture, undecodableEnd, true);
+  }
+
+  /**
+   * Returns whether the values of {@code claim} show that its rows hold no arrays, whose elements
+   * equal no row: one value is a current row, no constant row is missing, and the values that equal
+   * no row do not add up to the one or two versions that a move in flight leaves.
+   */
+  boolean hasOnlyScalars(HeldCells.Claim claim) {
+    Set<Long> knownTotals = new HashSet<>();
+    boolean hasCurrentValue = false;
+    for (Map.Entry<Long, CellTotals> cell : totalsByCell.entrySet()) {
+      boolean isHeld = claim.totalsByCell().containsKey(cell.getKey());
+      if (!isHeld && cell.getValue().findEnd(0).isNone()) {
+        return false;
+      }
+      hasCurrentValue |= isHeld && cell.getValue().findPresentEnd().isOpen();
+      knownTotals.addAll(cell.getValue().endsByTotal().keySet());
+    }
+    long foreignSum =
+        claim.totalsByCell().entrySet().stream()
+            .filter(cell -> !totalsByCell.containsKey(cell.getKey()))
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+    return hasCurrentValue
+        && foreignSum != 0
+        && knownTotals.stream().noneMatch(total -> knownTotals.contains(foreignSum - total));
   }
 
   CellTotals getTotals(long cell) {

@@ -82,7 +82,7 @@ record CellTotals(Map<Long, VersionEnd> endsByTotal, VersionEnd lastMove) {
         : selectLater(absentEnd, lastMove);
   }
 
-  private long findCurrentTotal() {
+  long findCurrentTotal() {
     for (Map.Entry<Long, VersionEnd> entry : endsByTotal.entrySet()) {
       if (entry.getValue().isOpen()) {
         return entry.getKey();

@@ -9,6 +9,9 @@ import java.util.List;
  * @param validUntil every cell is correct through this position, or {@link Positions#NONE}
  * @param isUndecidable only versions that cannot be decoded or enumerated may explain the record
  * @param isCorrupt the cell that is unexplained first has content that no known versions yield
+ * @param hasOnlyWrongCounts {@code fieldNames} has only counts, and at least one
+ * @param readsFormerRows it rests on rows that the record no longer joins, whose changes add no
+ *     entry to the derived log
  * @param fieldNames of the nodes with a cell that is not correct through the threshold
  */
 public record CellVerdict(
@@ -16,4 +19,6 @@ public record CellVerdict(
     JoinState state,
     boolean isUndecidable,
     boolean isCorrupt,
+    boolean hasOnlyWrongCounts,
+    boolean readsFormerRows,
     List<String> fieldNames) {}

@@ -42,7 +42,6 @@ public final class JoinChecker implements ClusterObserver, FaultListener {
   /** The copy's change count at about the time of each confirmation. */
   private final Map<Owned, Integer> changeCountsByGap = new HashMap<>();
 
-  private final Set<Owned> skippedEntries = new HashSet<>();
   private final Set<Long> findingIds = new HashSet<>();
   private List<CommittedFinding> findings = List.of();
   private boolean hasDataFault;
@@ -61,11 +60,6 @@ public final class JoinChecker implements ClusterObserver, FaultListener {
   /** Until this call, any finding is a false one. */
   public void recordDataFault() {
     hasDataFault = true;
-  }
-
-  public void recordSkip(int key, long position) {
-    recordDataFault();
-    skippedEntries.add(new Owned(key, position));
   }
 
   public int getFindingCount() {
@@ -188,23 +182,7 @@ public final class JoinChecker implements ClusterObserver, FaultListener {
         () -> "%s, watermark=%d".formatted(gap, outcome.watermark()));
     List<Integer> record = outcome.read().rows().get(gap.key).values();
     Invariant.P2_FINDING_NAMES_INCORRECT_KEY.check(
-        !oracle.isCorrectThrough(gap.key, record, gap.position, outcome.head())
-            || isSkipExplainedByLaterRows(outcome, gap, record),
-        gap::toString);
-  }
-
-  /**
-   * Rows that were committed after a record was stored can explain it by chance, although its
-   * applier cannot have read them. The finding is then right only if it names the entry that the
-   * applier skipped, and the record is still incorrect through the watermark.
-   */
-  private boolean isSkipExplainedByLaterRows(
-      RoundOutcome outcome, Owned gap, List<Integer> record) {
-    long writeHead = copy.findLastWriteHead(gap.key, outcome.read().millis());
-    return skippedEntries.contains(gap)
-        && !oracle.isCorrectThrough(
-            gap.key, record, gap.position, Math.max(writeHead, gap.position))
-        && !oracle.isCorrectThrough(gap.key, record, outcome.watermark(), outcome.head());
+        !oracle.isCorrectThrough(gap.key, record, gap.position, outcome.head()), gap::toString);
   }
 
   private void checkRepair(Owned gap) {

@@ -25,10 +25,6 @@ public final class KeylessChecker implements ClusterObserver, FaultListener {
   /** The subscriber's position at the fault. */
   private long damagePosition = Positions.MAX;
 
-  /** Whether no source agent has read some entries since, so that a row cannot be followed. */
-  private boolean hasLostUpdates;
-
-  private int damagedRowCount;
   private long lastOutageMillis;
   private long lastRoundMillis = -1;
   private int caughtUpReplyCount;
@@ -42,7 +38,6 @@ public final class KeylessChecker implements ClusterObserver, FaultListener {
   /** Until this call, any finding is a false one. */
   public void recordDamage() {
     damagePosition = copy.getWatermark();
-    damagedRowCount = copy.countDamagedRows();
   }
 
   public int getFindingCount() {
@@ -85,10 +80,10 @@ public final class KeylessChecker implements ClusterObserver, FaultListener {
     long maxPosition = isDamaged ? damagePosition : watermark;
     Invariant.P1_VERIFIED_POSITION_IS_CORRECT.check(
         outcome.verifiedPosition() <= maxPosition
-            || (!copy.isPositionExact() && !isDamaged)
-            // A snapshot hides the earlier states, and a copy behind it may equal it by chance.
-            || outcome.verifiedPosition() < snapshotPosition
-            || (watermark < snapshotPosition && outcome.verifiedPosition() == snapshotPosition),
+            // Exception 6: behind a snapshot, every pending key may be back at an earlier value.
+            || (watermark < snapshotPosition
+                && outcome.verifiedPosition() >= snapshotPosition
+                && copy.matchesEveryKey(outcome.read(), outcome.verifiedPosition())),
         () -> "verifiedPosition=%d, %s".formatted(outcome.verifiedPosition(), describeState()));
   }
 
@@ -99,9 +94,7 @@ public final class KeylessChecker implements ClusterObserver, FaultListener {
   public void observeSourceAgentStart() {}
 
   @Override
-  public void observeSnapshot(long position) {
-    hasLostUpdates |= position > damagePosition;
-  }
+  public void observeSnapshot(long position) {}
 
   @Override
   public void observeCommit(List<CommittedFinding> committed, Set<Long> mergedIds) {
@@ -109,10 +102,7 @@ public final class KeylessChecker implements ClusterObserver, FaultListener {
     Invariant.P2_LAG_IS_NOT_MISSING.check(
         damagePosition != Positions.MAX || committed.isEmpty(), committed::toString);
     Invariant.P4_REPAIRED_MEANS_CORRECT.check(
-        findings.isEmpty()
-            || !committed.isEmpty()
-            || hasLostUpdates
-            || copy.countDamagedRows() < damagedRowCount,
+        findings.isEmpty() || !committed.isEmpty() || copy.listDamagedValues().isEmpty(),
         this::describeState);
     findings = committed;
     committed.forEach(finding -> findingIds.add(finding.id()));

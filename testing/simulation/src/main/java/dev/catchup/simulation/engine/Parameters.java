@@ -77,6 +77,9 @@ public final class Parameters {
   /** Whether source agents have room for only a few dozen entries. */
   public boolean hasShortHistory;
 
+  /** Whether the source is a table without a key. */
+  public boolean isKeyless;
+
   /** Whether a few gaps already exceed the bound on gaps. */
   public boolean hasLowGapLimit;
 

@@ -123,6 +123,11 @@ public final class JoinApplier {
     putRecord(key, record);
   }
 
+  /** Adds a value to a field that is the only one of its join, in a view without {@code rows}. */
+  public void addForeignValue(int key, String fieldName) {
+    addWeights(key, Map.of(copy.getFormat().createForeignUnit(fieldName), 1));
+  }
+
   /**
    * Restarts from an earlier position, and lowers the watermark. A read may miss that, so it
    * extends no entry's time in flight. Adding units is not idempotent.

@@ -30,8 +30,7 @@ import java.util.stream.IntStream;
 /** The records of a joined view, which a copy agent reads as JSON with the product's hasher. */
 public final class JoinCopy implements AuditedCopy {
   /** One element of the change feed. */
-  private record Change(
-      long millis, long head, int key, List<Integer> previous, List<Integer> record) {}
+  private record Change(long millis, int key, List<Integer> previous, List<Integer> record) {}
 
   private static final ShardId SHARD = ShardId.of(0);
 
@@ -68,14 +67,6 @@ public final class JoinCopy implements AuditedCopy {
 
   public int countChangesBefore(long millis) {
     return (int) changes.stream().filter(change -> change.millis < millis).count();
-  }
-
-  /** Returns the source's head at the last write of {@code key} through {@code millis}. */
-  public long findLastWriteHead(int key, long millis) {
-    return changes.stream()
-        .filter(change -> change.key == key && change.millis <= millis)
-        .mapToLong(Change::head)
-        .reduce(Positions.BEFORE_FIRST, Math::max);
   }
 
   /** Lists what {@code key} held after {@code changeCount} changes, and each later content. */
@@ -133,7 +124,7 @@ public final class JoinCopy implements AuditedCopy {
     List<Change> unread =
         changeCount < 0
             ? IntStream.range(0, rows.length)
-                .mapToObj(key -> new Change(0, 0, key, List.of(), getRecord(key)))
+                .mapToObj(key -> new Change(0, key, List.of(), getRecord(key)))
                 .toList()
             : changes.subList(changeCount, changes.size());
     unread.forEach(change -> deliverChange(change, batch.getShard(SHARD)));
@@ -154,7 +145,7 @@ public final class JoinCopy implements AuditedCopy {
                   + key
                   + " "
                   + format.listRows(sorted).stream().map(format::formatRow).toList());
-      changes.add(new Change(scheduler.getMillis(), source.getHead(), key, getRecord(key), sorted));
+      changes.add(new Change(scheduler.getMillis(), key, getRecord(key), sorted));
       rows[key] = new Row(Positions.BEFORE_FIRST, sorted);
     }
   }

@@ -72,6 +72,15 @@ final class RecordFormat {
     return numberUnit(facts);
   }
 
+  /** Returns the number of a unit that has only a value which the source never commits. */
+  int createForeignUnit(String fieldName) {
+    int nodeIndex = 0;
+    while (!tree.getNode(nodeIndex).fieldNames().contains(fieldName)) {
+      nodeIndex++;
+    }
+    return numberUnit(List.of(new Fact(nodeIndex, NestedLoopJoin.NO_ELEMENT, List.of(99))));
+  }
+
   /** Returns the facts of each stored row. */
   List<List<Fact>> listRows(List<Integer> record) {
     if (rowsIndex >= 0 || record.isEmpty()) {

@@ -1,14 +1,20 @@
 package dev.catchup.simulation.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.catchup.core.copy.CopySession;
 import dev.catchup.simulation.engine.Scheduler;
 import dev.catchup.spi.Positions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,16 +40,14 @@ public final class KeylessCopy implements AuditedCopy {
 
   private final Deque<Transaction> pending = new ArrayDeque<>();
   private final List<KeyChange> changes = new ArrayList<>();
+  private final NavigableMap<Long, int[]> sourceCountsByPosition = new TreeMap<>();
+  private final Map<Long, int[]> copyCountsByReadMillis = new HashMap<>();
   private long position = Positions.BEFORE_FIRST;
 
   public KeylessCopy(Scheduler scheduler, SourceStore source, boolean isPositionExact) {
     this.scheduler = scheduler;
     this.source = source;
     this.isPositionExact = isPositionExact;
-  }
-
-  public boolean isPositionExact() {
-    return isPositionExact;
   }
 
   public int getSourceCount(int value) {
@@ -55,7 +59,22 @@ public final class KeylessCopy implements AuditedCopy {
     Integer removedKey = before == null ? null : Keys.findRowKey(before, sourceCounts[before]--);
     Integer addedKey = after == null ? null : Keys.findRowKey(after, ++sourceCounts[after]);
     long committed = source.commitRowChange(removedKey, addedKey, after == null ? 0 : after);
+    sourceCountsByPosition.put(committed, sourceCounts.clone());
     pending.add(new Transaction(committed, scheduler.getMillis(), before, after));
+  }
+
+  /** Returns whether the source has had each key of {@code read} from {@code firstPosition} on. */
+  public boolean matchesEveryKey(StoreRead read, long firstPosition) {
+    int[] counts = requireNonNull(copyCountsByReadMillis.get(read.millis()));
+    Collection<int[]> states =
+        sourceCountsByPosition
+            .tailMap(requireNonNull(sourceCountsByPosition.floorKey(firstPosition)), true)
+            .values();
+    return IntStream.range(0, Keys.VALUE_COUNT)
+        .allMatch(
+            value ->
+                states.stream().anyMatch(state -> state[value] <= counts[value])
+                    && states.stream().anyMatch(state -> state[value] >= counts[value]));
   }
 
   public void applyTransactions(long minAgeMillis) {
@@ -107,15 +126,10 @@ public final class KeylessCopy implements AuditedCopy {
     return values;
   }
 
-  public int countDamagedRows() {
-    return IntStream.range(0, Keys.VALUE_COUNT)
-        .map(value -> Math.abs(copyCounts[value] - expectedCounts[value]))
-        .sum();
-  }
-
   /** Its {@code missingKeys} are the result of {@link #listDamagedValues}. */
   @Override
   public StoreRead peekState() {
+    copyCountsByReadMillis.put(scheduler.getMillis(), copyCounts.clone());
     SourceLog log = source.getLog();
     return new StoreRead(
         scheduler.getMillis(),

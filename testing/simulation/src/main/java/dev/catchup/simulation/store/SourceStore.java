@@ -159,8 +159,10 @@ public final class SourceStore extends Node {
     return (int) (Math.pow(random.nextDouble(), 3) * parameters.keyCount / 2);
   }
 
-  /** A table states its key columns, which never change. A log states none. */
+  /** A table states its key columns, which never change. A log and a keyless table state none. */
   public SourceTable describeTable() {
-    return parameters.sourceKind.isTable() ? new SourceTable("", 1) : SourceTable.UNKNOWN;
+    return parameters.sourceKind.isTable() && !parameters.isKeyless
+        ? new SourceTable("", 1)
+        : SourceTable.UNKNOWN;
   }
 }
