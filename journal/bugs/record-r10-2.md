@@ -2,8 +2,8 @@
 
 - IDs: record-r10-2
 - Severity: A
-- Status: open
-- Test: none yet
+- Status: fixed
+- Test: MysqlContinuityTest.statesNoCommitBoundWhileTwoHostsAcceptWrites
 - Cases: `mysql-wait-during-overlap`
 
 Found by a model-run test of 18d487a9.
@@ -13,3 +13,8 @@ Found by a model-run test of 18d487a9.
 - **Promise:** `wait --head`: the copies hold everything that the source had committed before the call. With several writable hosts, the shards are `UNKNOWN`
 - **Repeats (failed/run; controls passed/run):** 1/1; 1/1
 - **Cause:** Read. The other hosts are probed every 2 s, and a wait causes no probe. PostgreSQL's wait opens a connection, which probes them
+
+**Fix.** A MySQL source is now a `CommitProbe`. Each wait asks all hosts over new connections, and needs the position of the one that is writable (`PrimaryProbe`). That also covers an address that has just moved.
+For 2 s after a failure it states none, since a verdict may still rest on the former primary.
+
+**Cost.** Each wait logs in to each host once from each source agent. A host that does not answer delays it by 1 s, and then does not count.

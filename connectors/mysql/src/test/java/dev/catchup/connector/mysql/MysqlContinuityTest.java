@@ -10,6 +10,7 @@ import dev.catchup.connector.mysql.copy.GtidWatermark;
 import dev.catchup.connector.mysql.server.Session;
 import dev.catchup.connector.mysql.token.ResumeToken;
 import dev.catchup.spi.ShardId;
+import dev.catchup.spi.source.CommitProbe;
 import dev.catchup.spi.source.HeadCondition;
 import dev.catchup.spi.source.ResumePoint;
 import dev.catchup.spi.source.ShardVerification;
@@ -154,6 +155,27 @@ class MysqlContinuityTest extends SourceTestBase {
       assertThatThrownBy(() -> watermark.readWatermark(copy))
           .hasMessageContaining("several hosts accept writes");
     }
+  }
+
+  @Test
+  void statesNoCommitBoundWhileTwoHostsAcceptWrites() throws Exception {
+    TestServer other = TestServer.resetSecondary();
+    other.executeSql("SET GLOBAL read_only = ON");
+    options.put("url", "mysql://%s,%s/app".formatted(server.getAddress(), other.getAddress()));
+    CommitProbe probe = configureSource();
+    assertThat(probe.readCommitBound()).isEqualTo(2);
+
+    other.executeSql("SET GLOBAL read_only = OFF", "CREATE TABLE u (id int)");
+    // A host that takes over a second to answer does not count.
+    await()
+        .pollInSameThread()
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(probe::readCommitBound)
+                    .hasMessageContaining("several hosts accept writes"));
+
+    server.executeSql("SET GLOBAL read_only = ON");
+    await().pollInSameThread().ignoreExceptions().until(() -> probe.readCommitBound() == 1);
   }
 
   @Test

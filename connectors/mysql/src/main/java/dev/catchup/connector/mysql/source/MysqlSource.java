@@ -19,6 +19,7 @@ import dev.catchup.spi.ShardId;
 import dev.catchup.spi.StoreCheck;
 import dev.catchup.spi.TableSetup;
 import dev.catchup.spi.source.BudgetedSource;
+import dev.catchup.spi.source.CommitProbe;
 import dev.catchup.spi.source.CurrentRecordLookup;
 import dev.catchup.spi.source.DocumentLookup;
 import dev.catchup.spi.source.ResumePoint;
@@ -45,6 +46,7 @@ public final class MysqlSource
         TableCatalog,
         DocumentLookup,
         CurrentRecordLookup,
+        CommitProbe,
         BudgetedSource,
         StoreCheck,
         TableSetup,
@@ -64,6 +66,7 @@ public final class MysqlSource
   private final ReadBudget budget;
   private final Map<ShardId, KeySubset> subsetsByShard;
   private final HostSelector catalogHosts;
+  private final PrimaryProbe primaryProbe;
 
   private MysqlSource(
       ServerOptions server,
@@ -77,6 +80,7 @@ public final class MysqlSource
     this.scrubPeriod = scrubPeriod;
     this.budget = budget;
     catalogHosts = new HostSelector(server, true);
+    primaryProbe = new PrimaryProbe(server);
   }
 
   public static MysqlSource parseOptions(Options options, Set<Integer> shardNumbers) {
@@ -163,6 +167,11 @@ public final class MysqlSource
   @Override
   public CurrentRecordLookup.Reader openRecordReader() {
     return new RecordReader(new HostSelector(server, true), locator);
+  }
+
+  @Override
+  public long readCommitBound() throws IOException {
+    return primaryProbe.readPosition();
   }
 
   @Override
