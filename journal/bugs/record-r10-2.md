@@ -4,7 +4,7 @@
 - Severity: A
 - Status: fixed
 - Test: MysqlContinuityTest.statesNoCommitBoundWhileTwoHostsAcceptWrites
-- Cases: `mysql-wait-during-overlap`
+- Cases: none
 
 Found by a model-run test of 18d487a9.
 
