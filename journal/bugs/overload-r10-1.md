@@ -6,7 +6,7 @@
 - Test: none yet
 - Cases: `losses-in-many-tables`
 
-Found by a model-run test of 18d487a9. 200 tables lost 9,900 rows each, and the source agent, with `-Xmx256m`, exited for lack of memory before any finding. That breaks P2, V1 and the limit of a third of the heap.
+Found by a model-run test of 18d487a9; 04327ffc has it too. 200 tables lost 9,900 rows each, and the source agent, with `-Xmx256m`, exited for lack of memory before any finding. That breaks P2, V1 and the limit of a third of the heap.
 It also happened with 100 tables and 128 MiB, and twice with 400 tables and 512 MiB, once with a loss every 0.2 s. The control with 10 damaged tables passes. So about one damaged view-shard for each MiB of heap suffices.
 
 **Cause (read).** Each round's narrowing may add `SWEEP_RECORD_COUNT` deviations beyond the shared limit, and all view-shards narrow at the same time.

@@ -6,7 +6,7 @@
 - Test: none yet
 - Cases: `large-finding-without-watermark`
 
-Found by a model-run test of 18d487a9, in three of three runs. After 29,990 of 30,000 rows were repaired, the finding still counted 30,000, and its export was empty and incomplete. That breaks F2. It closed once the last ten were repaired.
+Found by a model-run test of 18d487a9; 04327ffc has it too. It showed in three of three runs. After 29,990 of 30,000 rows were repaired, the finding still counted 30,000, and its export was empty and incomplete. That breaks F2. It closed once the last ten were repaired.
 A restart with the disk is the control.
 
 **Cause (read).** Only the 4,096 keys of the backup remember that they were verified. The others are overdue, so they never join the finding's range, which stays unresolved.

@@ -104,3 +104,14 @@ def check_large_finding_without_watermark(case, loses_disk=True):
     case.copy.execute_sql("INSERT INTO items SELECT i, 0 FROM generate_series(11, 30000) i")
     if not poll_until(lambda: count_records(cluster) == 10 and export_keys(cluster) == set(range(1, 11)), DETECTION_SECONDS):
         raise VerdictError(f"expected a finding of keys 1 to 10, got {cluster.describe_verdicts()}; the export has {sorted(export_keys(cluster))[:12]}")
+
+
+@register_case(control={"corrupt_count": 100_000})
+def check_repair_beyond_key_limit(case, corrupt_count=300_000):
+    """`corrupt_count` rows are corrupt, and the limit of tracked keys is 224,000. Once no more are found, `repair` restores the listed ones."""
+    cluster = start_loaded_cluster(case, ["items"], 310_000)
+    case.copy.execute_sql(f"UPDATE items SET n = 1 WHERE id <= {corrupt_count}")
+    sleep_seconds(30)
+    result = cluster.run_cli(*cluster.build_repair_arguments())
+    if (row_count := int(case.copy.execute_sql("SELECT count(*) FROM items WHERE n = 1"))) > max(0, corrupt_count - 200_000):
+        raise VerdictError(f"expected the repair of the listed keys, but {row_count} rows are corrupt: {result.stdout[-500:]}")

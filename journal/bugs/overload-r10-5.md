@@ -1,0 +1,12 @@
+# overload-r10-5: `repair` refuses a table with more corrupt rows than the limit of tracked keys, because their count keeps growing
+
+- IDs: overload-r10-5
+- Severity: C
+- Status: open
+- Test: none yet
+- Cases: `repair-beyond-key-limit`
+
+Found by a model-run test of 2a0e1572; 04327ffc has it too. Of 300,000 corrupt rows, `repair` restored none, and blamed another writer of the copy. It refused all five attempts in two runs. With 300,000 lost and 100,000 corrupt rows, another run passed.
+The export's advice is to repair the listed keys first, so the operator has no next step. 100,000 corrupt rows are the control.
+
+**Cause (read).** The count rises by [overload-r10-2](overload-r10-2.md), and varies with the keys that each round's sweep happens to find.
