@@ -33,6 +33,7 @@ import dev.catchup.spi.Secrets;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.source.CommitProbe;
 import dev.catchup.spi.source.DocumentLookup;
+import dev.catchup.spi.source.ShardCommitProbe;
 import dev.catchup.spi.source.Source;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
@@ -169,33 +170,50 @@ public final class SourceRecordEndpoint
         observer,
         () -> {
           CommitBoundsResponse.Builder response = CommitBoundsResponse.newBuilder();
-          Map<CommitProbe, Set<Integer>> probes = listProbes(Set.copyOf(request.getShardsList()));
-          for (Map.Entry<CommitProbe, Set<Integer>> entry : probes.entrySet()) {
+          for (var entry : groupShards(Set.copyOf(request.getShardsList())).entrySet()) {
             try {
-              long bound = limitCall(_ -> entry.getKey().readCommitBound());
-              entry.getValue().forEach(number -> response.putBoundsByShard(number, bound));
+              addCommitBounds(entry.getKey(), entry.getValue(), response);
             } catch (IOException e) {
               LOGGER.info(
-                  "Cannot read the commits of shards {}: {}", entry.getValue(), e.getMessage());
+                  "Cannot read the commits of shards {}: {}",
+                  entry.getValue().stream().map(ShardId::number).distinct().toList(),
+                  e.getMessage());
             }
           }
           return response.build();
         });
   }
 
-  /** Groups those of {@code numbers} that this agent follows by their server. */
-  private Map<CommitProbe, Set<Integer>> listProbes(Set<Integer> numbers) {
-    Map<CommitProbe, Set<Integer>> probes = new HashMap<>();
+  private void addCommitBounds(
+      Source source, Set<ShardId> shards, CommitBoundsResponse.Builder response)
+      throws IOException, InterruptedException {
+    if (source instanceof CommitProbe probe) {
+      long bound = limitCall(_ -> probe.readCommitBound());
+      shards.forEach(shard -> response.putBoundsByShard(shard.number(), bound));
+    } else if (source instanceof ShardCommitProbe probe) {
+      limitCall(_ -> probe.readCommitBounds(shards))
+          .forEach(
+              (shard, bound) ->
+                  response
+                      .addTableBoundsBuilder()
+                      .setTable(shard.table())
+                      .setShard(shard.number())
+                      .setBound(bound));
+    }
+  }
+
+  /** Groups the shards with {@code numbers} that this agent follows by their server. */
+  private Map<Source, Set<ShardId>> groupShards(Set<Integer> numbers) {
+    Map<Source, Set<ShardId>> shardsBySource = new HashMap<>();
     SourceReplica replica = role.findReplica();
     if (replica != null) {
       for (ShardId shard : replica.getShards().keySet()) {
-        if (numbers.contains(shard.number())
-            && replica.getSource(shard) instanceof CommitProbe probe) {
-          probes.computeIfAbsent(probe, _ -> new HashSet<>()).add(shard.number());
+        if (numbers.contains(shard.number())) {
+          shardsBySource.computeIfAbsent(replica.getSource(shard), _ -> new HashSet<>()).add(shard);
         }
       }
     }
-    return probes;
+    return shardsBySource;
   }
 
   private ReadFieldsResponse projectRecord(ReadFieldsRequest request, ClusterConfig config)

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,18 +87,34 @@ public final class OrderedMerge {
     // The source may only be passing through the absence of a record that the copy has lost.
     boolean mayBeLost =
         !isStored && shards.stream().anyMatch(key -> findLimit(key) != Positions.MAX);
+    List<Entry> openEntries = listOpenEntries();
+    Predicate<Entry> showsProgress = match -> openEntries.stream().allMatch(match::isBefore);
     return shards.stream()
         .map(
             key -> {
               Version reached = findReachedVersion(key);
               boolean isMatch = reached != null && reached.isMatch();
-              long limit = findLimit(key);
               return new ShardInput(
                   key.shard(),
                   isMatch ? key.storedFingerprint() : selectOwnVersion(key),
-                  limit,
-                  !mayBeLost && (isMatch || limit == Positions.MAX));
+                  key.findValidUntil(findReachedVersion(key, showsProgress)),
+                  !mayBeLost && (isMatch || findLimit(key) == Positions.MAX));
             })
+        .toList();
+  }
+
+  /**
+   * Lists the differing versions that the copy may still apply, since an earlier state explains its
+   * record too. A later match is correct, but shows no progress until the watermark passes them.
+   */
+  private List<Entry> listOpenEntries() {
+    boolean isInitialMatch = !isStored && rivals.isEmpty();
+    return streamCandidates()
+        .filter(entry -> !entry.version().isMatch() && !entry.owner().isInferred())
+        .filter(entry -> entry.version().position() > entry.owner().watermark())
+        .filter(
+            entry ->
+                isInitialMatch || provenMatches.stream().anyMatch(match -> !entry.isBefore(match)))
         .toList();
   }
 
@@ -165,11 +182,15 @@ public final class OrderedMerge {
 
   /** Returns the shard's last version that is due, or that the record equals or follows. */
   private @Nullable Version findReachedVersion(ShardKey key) {
+    return findReachedVersion(key, _ -> true);
+  }
+
+  private @Nullable Version findReachedVersion(ShardKey key, Predicate<Entry> isCountedMatch) {
     for (Version version : key.getVersions().reversed()) {
       Entry entry = new Entry(key, version);
       if (version.position() <= key.watermark()
-          || (version.isMatch() && !provenMatches.isEmpty())
-          || provenMatches.stream().anyMatch(entry::isBefore)) {
+          || (version.isMatch() && !provenMatches.isEmpty() && isCountedMatch.test(entry))
+          || provenMatches.stream().filter(isCountedMatch).anyMatch(entry::isBefore)) {
         return version;
       }
     }

@@ -157,7 +157,7 @@ public final class HeadWait {
                     : new Head(latest.historyId(), latest.position(), false));
     OptionalLong bound =
         head.isFirstHistory()
-            ? commitBounds.findBound(verdict.viewShard().shard().number())
+            ? commitBounds.findBound(verdict.viewShard().shard())
             : OptionalLong.of(head.position());
     return bound.isPresent()
         && verdict.isVerifiedThrough(Math.max(head.position(), bound.getAsLong()));

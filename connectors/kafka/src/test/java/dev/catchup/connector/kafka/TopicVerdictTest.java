@@ -303,6 +303,24 @@ class TopicVerdictTest {
     auditor.waitForFinding("sink", "unexpected", "skipped");
   }
 
+  /** To a partition, an acknowledged commit looks the same until its marker arrives. */
+  @Test
+  void waitsForTransactionThatIsOpenAtTheCall() throws Exception {
+    createTopic(1, Map.of());
+    replicateRow(0, "first");
+    startAuditor("", "", "");
+    auditor.waitForVerdict("sink", "CAUGHT_UP", 0);
+    try (var transactions = cluster.createProducer(Map.of("transactional.id", topic))) {
+      transactions.initTransactions();
+      transactions.beginTransaction();
+      writeRow(transactions, 0, "second", "title");
+      assertThat(isWaitVerified(3)).isFalse();
+
+      transactions.abortTransaction();
+      assertThat(isWaitVerified(60)).isTrue();
+    }
+  }
+
   @Test
   void expectsMarkedRowWithSoftDeletes() throws Exception {
     createTopic(1, Map.of());
@@ -464,5 +482,12 @@ class TopicVerdictTest {
             topic, Map.of(new TopicPartition(topic, partition), new OffsetAndMetadata(offset)))
         .all()
         .get();
+  }
+
+  private boolean isWaitVerified(int timeoutSeconds) throws Exception {
+    return auditor
+        .fetchJson("wait/head?timeout_seconds=" + timeoutSeconds)
+        .get("verified")
+        .asBoolean();
   }
 }

@@ -24,6 +24,7 @@ import dev.catchup.spi.source.KeyFormat;
 import dev.catchup.spi.source.ResumePoint;
 import dev.catchup.spi.source.RetainedLogLookup;
 import dev.catchup.spi.source.SchemalessSource;
+import dev.catchup.spi.source.ShardCommitProbe;
 import dev.catchup.spi.source.Source;
 import dev.catchup.spi.source.SourceReader;
 import dev.catchup.spi.source.TableCatalog;
@@ -43,6 +44,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,7 @@ public record KafkaSource(
         AlternativeLookup,
         RetainedLogLookup,
         KeyFormat,
+        ShardCommitProbe,
         TableCatalog {
   private static final String OPERATOR_CLIENT_ID = "catchup-operator";
 
@@ -102,6 +105,16 @@ public record KafkaSource(
   @Override
   public Set<ShardId> findHiddenShards(Set<ShardId> unlistedShards) throws IOException {
     return topics.getLister().findHiddenShards(unlistedShards);
+  }
+
+  @Override
+  public Map<ShardId, Long> readCommitBounds(Set<ShardId> shards) throws IOException {
+    Map<TopicPartition, ShardId> shardsByPartition = new HashMap<>();
+    for (ShardId shard : shards) {
+      shardsByPartition.put(
+          new TopicPartition(topics.getTopic(shard).name(), shard.number()), shard);
+    }
+    return HighWatermarks.readLastOffsets(settings, OPERATOR_CLIENT_ID, shardsByPartition);
   }
 
   @Override
