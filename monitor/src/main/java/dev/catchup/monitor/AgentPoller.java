@@ -147,6 +147,8 @@ final class AgentPoller implements AutoCloseable {
                         .setView(viewShard.view())
                         .setTable(viewShard.shard().table())
                         .setShard(viewShard.shard().number())
+                        .setHistoryId(backup.getHistoryId())
+                        .setVerifiedPosition(backup.getVerifiedPosition())
                         .setBackup(UnsafeByteOperations.unsafeWrap(backup.getBytes()))));
     if (context.isLeader().getAsBoolean()) {
       request.addAllReleasedGroupIds(

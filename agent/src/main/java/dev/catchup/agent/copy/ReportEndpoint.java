@@ -55,7 +55,8 @@ public final class ReportEndpoint extends ReportServiceGrpc.ReportServiceImplBas
       source.restoreBackup(
           backup.getView(),
           new ShardId(backup.getTable(), backup.getShard()),
-          new TableBackup(backup.getBackup().toByteArray()));
+          new TableBackup(backup.getBackup().toByteArray())
+              .withVerifiedPosition(backup.getHistoryId(), backup.getVerifiedPosition()));
     }
     source.releaseFindings(request.getReleasedGroupIdsList());
     for (FindingOfferProto offer : request.getOffersList()) {

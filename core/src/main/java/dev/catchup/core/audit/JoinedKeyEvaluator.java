@@ -106,7 +106,9 @@ record JoinedKeyEvaluator(KeyEvaluator plain, JoinedRows rows) {
     int projection = plain.policy().projection();
     SourceVersion version =
         derived.findVersionAsOf(derived.getLatestVersion(key.key, projection), projection, floor);
-    return version.isWritten() && version.position() > derived.getSnapshotPosition();
+    return version.isWritten()
+        ? version.position() > derived.getSnapshotPosition()
+        : derived.getRetention().getForgottenKeys().mayContainKey(key.key);
   }
 
   private long findLastPosition(Deviation key) {

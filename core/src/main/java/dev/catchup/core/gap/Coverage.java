@@ -4,6 +4,7 @@ import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.report.Progress;
+import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.round.KeyReport;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.spi.KeyId;
@@ -60,20 +61,34 @@ record Coverage(
         anchor);
   }
 
+  /** Adds the verified position of {@code backup}, if {@code evaluation} is of the same log. */
+  Coverage addVerifiedPosition(TableBackup backup, Evaluation evaluation) {
+    long position = backup.getVerifiedPosition();
+    boolean isSameLog =
+        historyId.equals(backup.getHistoryId())
+            && !evaluation.isLogTruncated()
+            && position <= evaluation.progress().head();
+    return isSameLog && position > verifiedPosition ? withVerifiedPosition(position) : this;
+  }
+
   /** An applier that moves its stored watermark may write any entry above the previous one. */
   Coverage limitToWatermark(long storedWatermark) {
     long limit = Math.min(watermark, storedWatermark);
     return storedWatermark == watermark || verifiedPosition <= limit
         ? this
-        : new Coverage(
-            historyId,
-            watermark,
-            limit,
-            accountedPosition,
-            initialWatermark,
-            passedFloor,
-            hasMatched,
-            anchor);
+        : withVerifiedPosition(limit);
+  }
+
+  private Coverage withVerifiedPosition(long position) {
+    return new Coverage(
+        historyId,
+        watermark,
+        position,
+        accountedPosition,
+        initialWatermark,
+        passedFloor,
+        hasMatched,
+        anchor);
   }
 
   Coverage advance(Evaluation evaluation, boolean hasStoredWatermark) {

@@ -9,6 +9,7 @@ import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.Round;
+import dev.catchup.core.report.TableBackup;
 import dev.catchup.core.round.KeyReport;
 import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.SourceMessage.Evaluation;
@@ -57,6 +58,7 @@ public final class GapTable {
   private long matchedFloor = Positions.NONE; // See TableScan.findMatchedFloor.
   private @Nullable StoreRead lastRead;
   private @Nullable GapRule lastRule;
+  private @Nullable TableBackup offeredBackup;
 
   private boolean needsSecondRead;
 
@@ -222,6 +224,10 @@ public final class GapTable {
     recordStates(evaluation, isHeld, read);
     Coverage previous = coverage;
     coverage = coverage.advance(evaluation, read.hasStoredWatermark());
+    if (offeredBackup != null && !read.hasStoredWatermark()) {
+      coverage = coverage.addVerifiedPosition(offeredBackup, evaluation);
+    }
+    offeredBackup = null;
     changeCount += coverage.equals(previous) && keys.states().isEmpty() ? 0 : 1;
     // Emptying a misconfigured copy, as for a reindex, does not turn its groups into loss.
     boolean wasUnmatched =
@@ -263,7 +269,8 @@ public final class GapTable {
     lastRule = rule;
     groups.recordStates(keys.states(), rule.claim());
     advanceGaps(rule);
-    updateOverflow(keys, watermark, isHeld, createFacts(read.hasUnreadableRows()), rule);
+    KeyFacts facts = createFacts(read.hasUnreadableRows());
+    changeCount += overflow.advanceOverflow(evaluation, isHeld, facts, rule, groups) ? 1 : 0;
     names.addNames(keys.names());
     TableScan scan = new TableScan(rule, read, coverage);
     rows.addRowsTo(scan);
@@ -358,6 +365,16 @@ public final class GapTable {
     overflow.restoreSample(saved.sample());
     rows = saved.rows();
     rows.updateRows(TrackedKey::markRestored);
+  }
+
+  /**
+   * Takes the verified position of a backup of this store, once the next round has checked the log.
+   */
+  void offerVerifiedPosition(TableBackup backup) {
+    if (offeredBackup == null
+        || backup.getVerifiedPosition() > offeredBackup.getVerifiedPosition()) {
+      offeredBackup = backup;
+    }
   }
 
   /** Adds {@code savedGroups} before the first round, with those of their rows that are missing. */
@@ -468,18 +485,6 @@ public final class GapTable {
     TrackedKey advanced =
         new TrackedKey(state, true, gap, row.facts().withWrite(wasWritten, wasRemoved));
     return advanced.equals(row) ? row : advanced;
-  }
-
-  private void updateOverflow(
-      KeyReport keys, long watermark, Predicate<KeyState> isHeld, KeyFacts facts, GapRule rule) {
-    if (keys.coveredPosition() >= watermark) {
-      overflow.endOverflow();
-    } else if (keys.overflow() != null) {
-      boolean isTimedOut =
-          overflow.getSample().advanceGaps(keys.overflowSample(), isHeld, facts, rule);
-      overflow.recordOverflow(isTimedOut, groups);
-      changeCount++;
-    }
   }
 
   private @Nullable GapGroup describeKey(TrackedKey row) {

@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.report.GapStatus;
+import dev.catchup.core.round.KeyReport;
 import dev.catchup.core.round.KeyReport.Overflow;
+import dev.catchup.core.round.KeyState;
+import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.spi.Positions;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +44,25 @@ final class OverflowTracker {
     return group != null;
   }
 
+  /** Continues or ends the overflow with a round, and returns whether it lasts. */
+  boolean advanceOverflow(
+      Evaluation evaluation,
+      Predicate<KeyState> isHeld,
+      KeyFacts facts,
+      GapRule rule,
+      GroupTable groups) {
+    KeyReport keys = evaluation.keys();
+    if (keys.coveredPosition() >= evaluation.progress().getEvaluatedPosition()) {
+      endOverflow();
+    } else if (keys.overflow() != null) {
+      recordOverflow(getSample().advanceGaps(keys.overflowSample(), isHeld, facts, rule), groups);
+      return true;
+    }
+    return false;
+  }
+
   /** Applies a round that has found an overflow. */
-  void recordOverflow(boolean isTimedOut, GroupTable groups) {
+  private void recordOverflow(boolean isTimedOut, GroupTable groups) {
     hasOverflow = true;
     if (group != null) {
       group = groups.getGroup(group.id);

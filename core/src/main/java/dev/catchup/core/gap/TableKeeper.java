@@ -156,6 +156,9 @@ public final class TableKeeper {
       } else {
         table.inheritAges(saved);
       }
+      if (isThisStore && !hasRestoreTimedOut(nowNanos)) {
+        table.offerVerifiedPosition(backupBytes);
+      }
     }
   }
 
@@ -164,7 +167,7 @@ public final class TableKeeper {
    * part of a table does not replace keys, and before its first round it yields to a whole one.
    */
   private boolean isReplacedBy(SavedTable saved, long nowNanos) {
-    if (firstResultNanos != null && nowNanos - firstResultNanos >= RESTORE_TIMEOUT_NANOS) {
+    if (hasRestoreTimedOut(nowNanos)) {
       return false;
     }
     boolean isNewer = saved.roundNumber() > table.getRoundNumber();
@@ -176,6 +179,10 @@ public final class TableKeeper {
             && !table.hasResult()
             && saved.rows().getSize() > table.getKeyCount();
     return isNewer || origin == Origin.EMPTY || hasMoreKeys;
+  }
+
+  private boolean hasRestoreTimedOut(long nowNanos) {
+    return firstResultNanos != null && nowNanos - firstResultNanos >= RESTORE_TIMEOUT_NANOS;
   }
 
   private void restoreTable(SavedTable saved, long nowNanos) {

@@ -75,6 +75,7 @@ public final class JoinMaintainer implements JoinedRows {
     affectedRecords = new AffectedRecords(tables);
     SourceShard root = tables.getFirst().shard;
     derived = new SourceShard(root.getHistoryId(), 0, 1, pool);
+    derived.getRetention().getForgottenKeys().startRecording();
     if (position != Positions.BEFORE_FIRST) {
       derived.beginSnapshot(position, null);
       new VersionCursor(root).reserveCapacityIn(derived);

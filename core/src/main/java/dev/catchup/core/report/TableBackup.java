@@ -1,5 +1,6 @@
 package dev.catchup.core.report;
 
+import dev.catchup.spi.Positions;
 import java.util.Arrays;
 
 /** A copy agent's gap table in serialized form. Monitors keep and return it without reading it. */
@@ -10,10 +11,32 @@ public final class TableBackup {
   private static final int SMALL_BYTE_COUNT = 1024;
 
   private final byte[] bytes;
+  private final String historyId;
+  private final long verifiedPosition;
 
   /** Takes ownership of {@code bytes}. */
   public TableBackup(byte[] bytes) {
+    this(bytes, "", Positions.NONE);
+  }
+
+  private TableBackup(byte[] bytes, String historyId, long verifiedPosition) {
     this.bytes = bytes;
+    this.historyId = historyId;
+    this.verifiedPosition = verifiedPosition;
+  }
+
+  /** Adds what the same table has verified in its last result, which may be newer. */
+  public TableBackup withVerifiedPosition(String newHistoryId, long position) {
+    return new TableBackup(bytes, newHistoryId, position);
+  }
+
+  /** Returns the history of {@link #getVerifiedPosition}; empty if no position was added. */
+  public String getHistoryId() {
+    return historyId;
+  }
+
+  public long getVerifiedPosition() {
+    return verifiedPosition;
   }
 
   /** The caller must not change the array. */

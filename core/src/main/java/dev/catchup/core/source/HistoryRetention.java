@@ -22,6 +22,7 @@ public final class HistoryRetention {
 
   private final KeyIndex index;
   private final ChangeHistory history;
+  private final ForgottenKeys forgottenKeys = new ForgottenKeys();
 
   /** On a trimmed log, a key that is not in the index may have any content. */
   private final boolean keepsDeletedKeys;
@@ -48,6 +49,10 @@ public final class HistoryRetention {
     scopePosition = firstPosition;
     this.index = index;
     this.history = history;
+  }
+
+  public ForgottenKeys getForgottenKeys() {
+    return forgottenKeys;
   }
 
   long getFloor() {
@@ -186,7 +191,7 @@ public final class HistoryRetention {
   void purgeDeletedKeys(long maxPosition) {
     for (long slot = index.findNextSlot(0); slot != NO_SLOT; slot = index.findNextSlot(slot)) {
       if (index.isDeleted(slot) && isReleased(slot) && index.getPosition(slot) <= maxPosition) {
-        index.removeSlot(slot);
+        forgetKey(slot);
       } else {
         slot++;
       }
@@ -251,7 +256,12 @@ public final class HistoryRetention {
   private void purgeIfLatest(long entry) {
     long slot = index.findSlot(history.getKeyHigh(entry), history.getKeyLow(entry));
     if (index.getEntryIndex(slot) == entry) {
-      index.removeSlot(slot);
+      forgetKey(slot);
     }
+  }
+
+  private void forgetKey(long slot) {
+    forgottenKeys.addKey(index.getKeyHigh(slot));
+    index.removeSlot(slot);
   }
 }

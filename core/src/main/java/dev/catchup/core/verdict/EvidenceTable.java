@@ -2,8 +2,10 @@ package dev.catchup.core.verdict;
 
 import dev.catchup.core.inventory.Assignment;
 import dev.catchup.core.inventory.ViewShard;
+import dev.catchup.core.report.AuditResult;
 import dev.catchup.core.report.GapStatus;
 import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Progress;
 import dev.catchup.core.report.ProgressUpdate;
 import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.Round;
@@ -20,10 +22,18 @@ import org.jspecify.annotations.Nullable;
 /** One monitor's soft state: the latest report on each view-shard, and the failed calls. */
 final class EvidenceTable {
   /** The last backup of one gap table. */
-  private record Backup(TableBackup content, long tableId, boolean hasGaps) {}
+  private record Backup(TableBackup content, long tableId, boolean hasGaps) {
+    /** A result is sent at once, and a backup only every few seconds. */
+    TableBackup addVerifiedPosition(AuditResult result) {
+      Progress progress = result.progress();
+      return result.round().tableId() == tableId
+          ? content.withVerifiedPosition(progress.historyId(), progress.verifiedPosition())
+          : content;
+    }
+  }
 
   /** The backup of an earlier table with gaps, and when another table was first seen. */
-  private record ReplacedBackup(TableBackup content, long replacedNanos) {}
+  private record ReplacedBackup(Backup backup, long replacedNanos) {}
 
   /** For this long it is offered, for the ages of its gaps. */
   private static final long AGE_OFFER_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -177,15 +187,14 @@ final class EvidenceTable {
     long byteCount = 0;
     for (Map.Entry<ViewShard, Assignment> entry : assignments.entrySet()) {
       ViewShard viewShard = entry.getKey();
-      TableBackup backup =
+      Backup backup =
           hasCallFailed || viewShardsWithoutResult.contains(viewShard)
-              ? findLastBackup(viewShard)
+              ? backups.get(viewShard)
               : findReplacedBackup(viewShard);
-      if (backup != null
-          && backup.fitsAfter(byteCount)
-          && getOwnerEvidence(viewShard, entry.getValue()) != null) {
-        selected.put(viewShard, backup);
-        byteCount += backup.getBytes().length;
+      Evidence evidence = backup == null ? null : getOwnerEvidence(viewShard, entry.getValue());
+      if (backup != null && evidence != null && backup.content().fitsAfter(byteCount)) {
+        selected.put(viewShard, backup.addVerifiedPosition(evidence.result()));
+        byteCount += backup.content().getBytes().length;
       }
     }
     return selected;
@@ -198,21 +207,16 @@ final class EvidenceTable {
     replacedBackups.computeIfPresent(
         viewShard, (_, replaced) -> isExpired(replaced, nanos) ? null : replaced);
     if (previous != null && previous.tableId() != tableId && previous.hasGaps()) {
-      replacedBackups.put(viewShard, new ReplacedBackup(previous.content(), nanos));
+      replacedBackups.put(viewShard, new ReplacedBackup(previous, nanos));
     }
   }
 
-  private @Nullable TableBackup findLastBackup(ViewShard viewShard) {
-    Backup last = backups.get(viewShard);
-    return last == null ? null : last.content();
-  }
-
-  private @Nullable TableBackup findReplacedBackup(ViewShard viewShard) {
+  private @Nullable Backup findReplacedBackup(ViewShard viewShard) {
     ReplacedBackup replaced = replacedBackups.get(viewShard);
     LatestReport latest = replaced == null ? null : getLatestReport(viewShard);
     return replaced == null || latest == null || isExpired(replaced, latest.getRequestNanos())
         ? null
-        : replaced.content();
+        : replaced.backup();
   }
 
   private static boolean isExpired(ReplacedBackup backup, long nowNanos) {

@@ -72,7 +72,11 @@ final class JoinedAudit implements CopyBatch.Consumer {
     }
     long nanos = TimeUnit.SECONDS.toNanos(second);
     batch.flushRows();
-    copy.setWatermark(watermark);
+    if (watermark == Positions.NONE) {
+      copy.getHeads().recordHead(head, nanos - 1);
+    } else {
+      copy.setWatermark(watermark);
+    }
     RoundContext context =
         new RoundContext(head, 0, nanos, nanos, null, null, new PendingEntries(), join);
     SourceMessage reply =

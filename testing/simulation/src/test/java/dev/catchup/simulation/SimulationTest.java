@@ -88,11 +88,10 @@ class SimulationTest {
         .hasMessageFindingMatch("P2_GAP_IS_REPORTED_IN_TIME: key=\\d+, validUntil=-2,");
   }
 
-  /** Expected to fail (gap-r6-2): the restored table does not know that the copy held a record. */
+  /** The last backup of the table does not show that the copy held the record. */
   @Test
-  void failsForALossThatTheLastBackupCannotShow() {
-    assertThatThrownBy(() -> Simulation.runSeed(90036212, null))
-        .hasMessageContainingAll("STATUS_MATCHES_TABLE", "status=LAGGING");
+  void confirmsALossThatOnlyTheMonitorsVerifiedPositionShows() {
+    Simulation.runSeed(90036212, null);
   }
 
   /** Expected to fail (gap-r6-3): the table had no room for the key before its next version. */
