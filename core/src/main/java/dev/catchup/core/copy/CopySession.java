@@ -69,6 +69,7 @@ public final class CopySession {
   private boolean hasMissedWrites;
   private boolean isPositionless;
   private boolean hasUnreadableRows;
+  private boolean hasPendingDdl;
   private long firstPosition;
   private @Nullable InconclusiveRows inconclusiveRows;
   private @Nullable String selectionProblem;
@@ -162,6 +163,10 @@ public final class CopySession {
   /** States that the rescan since {@link #reset} omitted rows whose storage is damaged. */
   public void markRowsUnreadable() {
     hasUnreadableRows = true;
+  }
+
+  public void setPendingDdl(boolean isPending) {
+    hasPendingDdl = isPending;
   }
 
   /** States whether the store has a replica whose rows the index does not reflect. */
@@ -432,14 +437,14 @@ public final class CopySession {
   private TableRequest createRequest(
       GapTable table, StoreRead read, long watermark, boolean isExact) {
     long claimedPosition = read.ambiguousPosition() == watermark ? watermark - 1 : watermark;
-    // An unreadable record looks like a delete that the copy has not applied.
-    long limit = hasUnreadableRows && read.hasStoredWatermark() ? watermark : Positions.MAX;
+    // An unreadable record looks like an applied delete, and no record shows pending DDL.
+    boolean isLimited = (hasUnreadableRows || hasPendingDdl) && read.hasStoredWatermark();
     return table
         .createRequest(
             keys ->
                 keys.isEmpty() ? List.of() : List.copyOf(index.findSnapshotRecords(keys).values()))
         .withSessionPositions(
-            Math.min(maxVerifiedPosition, limit),
+            isLimited ? Math.min(maxVerifiedPosition, watermark) : maxVerifiedPosition,
             listedPosition,
             read.hasStoredWatermark() ? claimedPosition : heads.findHeadAt(read.startNanos()),
             isExact);

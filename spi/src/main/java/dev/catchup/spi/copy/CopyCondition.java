@@ -55,4 +55,10 @@ public sealed interface CopyCondition {
    * shard gets no round, so its last verdict ages, and that delay does not count as its lag.
    */
   record Outdated() implements CopyCondition {}
+
+  /**
+   * The copy has yet to apply DDL of the source that changes no hash, such as an added column. No
+   * position above its watermark is verified.
+   */
+  record PendingDdl() implements CopyCondition {}
 }

@@ -161,6 +161,7 @@ public final class CopyShard {
     Problem damage = null;
     long firstPosition = 0;
     boolean hasUnreadReplica = false;
+    boolean hasPendingDdl = false;
     InconclusiveRows inconclusiveRows = null;
     String selectionProblem = null;
     isOutdated = false;
@@ -179,11 +180,13 @@ public final class CopyShard {
                 .ifPresent(this::addProblem);
         case CopyCondition.FirstPosition first -> firstPosition = first.position();
         case CopyCondition.Outdated _ -> isOutdated = true;
+        case CopyCondition.PendingDdl _ -> hasPendingDdl = true;
       }
     }
     storageDamage = damage;
     session.setFirstPosition(firstPosition);
     session.setUnreadReplica(hasUnreadReplica);
+    session.setPendingDdl(hasPendingDdl);
     session.setInconclusiveRows(inconclusiveRows);
     session.setSelectionProblem(selectionProblem);
   }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Audits a subscriber while columns are added, dropped and renamed. */
 class ColumnChangeVerdictTest extends TableShapeTestBase {
@@ -43,6 +44,29 @@ class ColumnChangeVerdictTest extends TableShapeTestBase {
     cluster.assertNeverMissing(VIEW);
     copy.executeSql("UPDATE t SET c = NULL WHERE id = 1");
     cluster.waitForFindings(VIEW, "corrupt:1");
+  }
+
+  @Test
+  void verifiesNoStoppedSubscriberThroughAColumnThatItLacks() throws Exception {
+    startVerifiedSubscriber(CONTIGUOUS);
+    String addColumn = "ALTER TABLE t ADD COLUMN c int DEFAULT 5";
+    copy.executeSql("ALTER SUBSCRIPTION s DISABLE");
+    TestCluster.awaitMinute()
+        .until(() -> copy.queryLong("SELECT count(pid) FROM pg_stat_subscription") == 0);
+
+    primary.executeSql(addColumn);
+    long head = readHead();
+    JsonNode verdict =
+        cluster.waitForVerdict(
+            VIEW,
+            each ->
+                each.path("status").asString().equals("CAUGHT_UP")
+                    && each.path("source").path("position").asLong() >= head);
+    assertThat(verdict.path("verified_position").asLong()).isLessThan(head);
+
+    copy.executeSql(addColumn, "ALTER SUBSCRIPTION s ENABLE");
+    cluster.waitUntilVerified(VIEW, primary);
+    cluster.assertNeverMissing(VIEW);
   }
 
   @Test

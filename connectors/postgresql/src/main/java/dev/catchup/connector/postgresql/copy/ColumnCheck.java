@@ -13,9 +13,11 @@ import dev.catchup.spi.SourceSchema.Member;
 import dev.catchup.spi.SourceSchema.Presence;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds a difference between the source's columns and the copy's under which intact rows could
@@ -42,11 +44,7 @@ record ColumnCheck(
   /** Returns the cause and the remedy. */
   Optional<String> findProblem(RowHasher.JsonRowHasher hasher) throws SQLException {
     for (Member member : source.members()) {
-      Column column =
-          copy.columns().stream()
-              .filter(each -> each.memberName().equals(member.name()))
-              .findFirst()
-              .orElse(null);
+      Column column = findColumn(member).orElse(null);
       if (member.presence() == Presence.REMOVED
           && (!hasFields || (column != null && !mayHoldRenamedColumn(column, member)))) {
         return describeProblem(
@@ -94,19 +92,46 @@ record ColumnCheck(
    * only if the copy generates it in the same way. {@code columnNames} are all that the copy has.
    */
   Optional<String> findUncomparedColumn(List<String> columnNames) {
+    return streamOtherExpressionNames()
+        .filter(name -> !hasFields && !replaysDdl && columnNames.contains(name))
+        .findFirst()
+        .map(
+            name ->
+                ("%s cannot be compared in the column '%s', which the source generates and its publication omits; give it the source's expression,"
+                        + " give catchup a publication of its own with publish_generated_columns = stored (PostgreSQL 18), or list it in ignored_fields")
+                    .formatted(copy.name(), name));
+  }
+
+  /** Returns whether the copy is behind DDL that gave the source a column or an expression. */
+  boolean hasPendingDdl(List<Field> fields) {
+    if (source.isLog() || watermark.orElse(Positions.MAX) >= source.position()) {
+      return false;
+    }
+    return hasFields
+        ? fields.stream().anyMatch(this::lacksField)
+        : source.members().stream().anyMatch(member -> findColumn(member).isEmpty())
+            || (replaysDdl && streamOtherExpressionNames().findAny().isPresent());
+  }
+
+  /** Lists the generated columns that documents lack, and the copy does not generate alike. */
+  private Stream<String> streamOtherExpressionNames() {
     return source.omittedExpressions().entrySet().stream()
-        .filter(entry -> !hasFields && !replaysDdl && columnNames.contains(entry.getKey()))
         .filter(
             entry ->
                 !normalizeExpression(entry.getValue())
                     .equals(
                         normalizeExpression(copy.expressions().getOrDefault(entry.getKey(), ""))))
-        .findFirst()
-        .map(
-            entry ->
-                ("%s cannot be compared in the column '%s', which the source generates and its publication omits; give it the source's expression,"
-                        + " give catchup a publication of its own with publish_generated_columns = stored (PostgreSQL 18), or list it in ignored_fields")
-                    .formatted(copy.name(), entry.getKey()));
+        .map(Map.Entry::getKey);
+  }
+
+  private Optional<Column> findColumn(Member member) {
+    return copy.columns().stream()
+        .filter(column -> column.memberName().equals(member.name()))
+        .findFirst();
+  }
+
+  private boolean lacksField(Field field) {
+    return copy.columns().stream().noneMatch(column -> CopySelector.holdsField(column, field));
   }
 
   /** The server casts each varchar to text, and names a function's schema by its search_path. */
@@ -138,8 +163,7 @@ record ColumnCheck(
   /** A field without a column would differ in every row that has a value. */
   Optional<String> findFieldProblem(List<Field> fields) throws SQLException {
     for (Field field : fields) {
-      if (copy.columns().stream().noneMatch(column -> CopySelector.holdsField(column, field))
-          && !mayAwaitColumn()) {
+      if (lacksField(field) && !mayAwaitColumn()) {
         return Optional.of(
             "%s has no column for the view's field '%s'; add it, or remove the field"
                 .formatted(copy.name(), field.name()));

@@ -9,8 +9,10 @@ import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Field;
 import dev.catchup.spi.FieldType;
 import dev.catchup.spi.Positions;
-import dev.catchup.spi.RowHasher;
+import dev.catchup.spi.ShardProblem;
 import dev.catchup.spi.SourceSchema;
+import dev.catchup.spi.copy.CopyBatch;
+import dev.catchup.spi.copy.CopyCondition;
 import dev.catchup.spi.copy.FieldStorage;
 import java.io.IOException;
 import java.sql.Connection;
@@ -113,26 +115,44 @@ final class CopySelector implements TableSchema.Selector {
     }
   }
 
-  /** See {@link ColumnCheck#findProblem}. */
-  Optional<String> findColumnProblem(
-      SourceSchema shardSchema,
+  /**
+   * How the copy's columns differ from the source's.
+   *
+   * @param problem see {@link ColumnCheck#findProblem}
+   * @param hasPendingDdl see {@link ColumnCheck#hasPendingDdl}
+   */
+  record ColumnStatus(Optional<String> problem, boolean hasPendingDdl) {
+    void addTo(CopyBatch.Shard shard) {
+      problem.map(ShardProblem::misconfigured).ifPresent(shard::setProblem);
+      if (hasPendingDdl) {
+        shard.addCondition(new CopyCondition.PendingDdl());
+      }
+    }
+  }
+
+  ColumnStatus checkColumns(
+      int shard,
       TableSchema schema,
       ColumnCatalog catalog,
       OptionalLong watermark,
       boolean replaysDdl,
-      RowHasher.JsonRowHasher hasher)
+      RowMapper mapper)
       throws SQLException {
+    SourceSchema shardSchema = getSchema(shard);
     ColumnCheck check =
         new ColumnCheck(
             shardSchema, schema, catalog, !fields.isEmpty(), optionalFields, watermark, replaysDdl);
     Optional<String> problem =
-        check.findProblem(hasher).or(() -> check.findUncomparedColumn(getColumnNames()));
+        check
+            .findProblem(mapper.getRowHasher(shard))
+            .or(() -> check.findUncomparedColumn(getColumnNames()));
     if (problem.isEmpty()
         && declaredLayout.isKeyStoredId()
         && !(shardSchema.members().isEmpty() && fields.isEmpty())) {
       problem = check.findSurrogateKey(fields);
     }
-    return problem.isPresent() ? problem : check.findFieldProblem(fields);
+    problem = problem.isPresent() ? problem : check.findFieldProblem(fields);
+    return new ColumnStatus(problem.or(mapper::findMismatch), check.hasPendingDdl(fields));
   }
 
   static boolean holdsField(Column column, Field field) {

@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.catchup.connector.postgresql.copy.CopySelector.ColumnStatus;
 import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.feed.TableSession;
@@ -322,27 +323,20 @@ final class CopyTable {
     watermark = progress.updateWatermark(status, follower.getFeed());
     TableSchema schema = follower.getSchema();
     var catalog = new ColumnCatalog(getSession().getConnection(), schema.getOid());
-    Map<SourceSchema, Optional<String>> problemsBySchema = new HashMap<>();
+    Map<SourceSchema, ColumnStatus> statusesBySchema = new HashMap<>();
     boolean isOutdated =
         watermark.orElse(0) == Positions.BEFORE_FIRST && getProgress().awaitsWatermark();
     isSteady = location.isListed() && progress.findProblem().isEmpty() && !isOutdated;
     for (int shard : shards) {
       SourceSchema source = selector.getSchema(shard);
-      if (!problemsBySchema.containsKey(source)) {
-        problemsBySchema.put(
-            source,
-            selector
-                .findColumnProblem(
-                    source,
-                    schema,
-                    catalog,
-                    watermark,
-                    status.isStandby(),
-                    mapper.getRowHasher(shard))
-                .or(mapper::findMismatch));
+      ColumnStatus columns = statusesBySchema.get(source);
+      if (columns == null) {
+        columns =
+            selector.checkColumns(shard, schema, catalog, watermark, status.isStandby(), mapper);
+        statusesBySchema.put(source, columns);
       }
-      Optional<String> problem = requireNonNull(problemsBySchema.get(source));
-      isSteady &= problem.isEmpty() && watermark.orElse(Positions.MAX) >= source.position();
+      isSteady &=
+          columns.problem().isEmpty() && watermark.orElse(Positions.MAX) >= source.position();
       watermark.ifPresent(position -> getShard(batch, shard).setWatermark(Watermark.of(position)));
       if (isOutdated) {
         getShard(batch, shard).addCondition(new CopyCondition.Outdated());
@@ -352,10 +346,10 @@ final class CopyTable {
       if (copy.numbersEqualRows(schema)) {
         getShard(batch, shard).setExactPosition(progress.findExactPosition(follower.getFeed()));
       }
-      problem
-          .map(ShardProblem::misconfigured)
-          .or(progress::findProblem)
-          .ifPresent(getShard(batch, shard)::setProblem);
+      columns.addTo(getShard(batch, shard));
+      if (columns.problem().isEmpty()) {
+        progress.findProblem().ifPresent(getShard(batch, shard)::setProblem);
+      }
     }
   }
 

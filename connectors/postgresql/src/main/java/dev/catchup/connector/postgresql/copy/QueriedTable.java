@@ -235,15 +235,8 @@ final class QueriedTable {
       CopyBatch.Shard shard = batch.getShard(id);
       watermark.ifPresent(position -> shard.setWatermark(Watermark.of(position)));
       selector
-          .findColumnProblem(
-              selector.getSchema(id.number()),
-              schema,
-              catalog,
-              watermark,
-              replaysDdl,
-              present.mapper().getRowHasher(id.number()))
-          .or(present.mapper()::findMismatch)
-          .ifPresent(detail -> shard.setProblem(ShardProblem.misconfigured(detail)));
+          .checkColumns(id.number(), schema, catalog, watermark, replaysDdl, present.mapper())
+          .addTo(shard);
       present.mapper().getOversizedRows().addCondition(shard);
     }
   }
