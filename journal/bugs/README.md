@@ -328,7 +328,7 @@
 | [K18](operator-4.md) | A | fixed | StoredFormatTest.writesVersionsThatEarlierReleasesRefuse |
 | [K19](K19.md) | A | fixed | FindingOwnershipTest.narrowsAnUnlistedFindingOfALostTableToItsUnrepairedKeys, FindingOwnershipTest.mergesAFindingIntoAnOlderOneThatOwnsItsKey |
 | [K20](K2.md) | B | fixed | AmbiguousLagTest.takesAKeyForUndecidableWhoseSupersededTombstoneWasRemoved |
-| [K21](K21.md) | B | open; a review disputes the earlier status: impossible to fix without stored positions, or for a delete; `UNKNOWN` with them | CopyWithoutWatermarkTest.namesStalledReplayFromBeforeTheHistoryAsOverdue; expected to fail: IndistinguishableHistoriesTest.confirmsNoReplayOfAVersionFromBeforeTheHistory, confirmsAForeignRecordThatClaimsAPositionFromBeforeTheHistory, SimulationTest.failsToTellDamageFromAReplay |
+| [K21](K21.md) | B | open, partly fixed: fixed where a search of a Kafka topic finds the version; open for PostgreSQL, MySQL and joined views | ReplaySearchTest, RetainedLogReaderTest, SimulationTest.tellsReplaysOfALogFromDamage, CopyWithoutWatermarkTest; expected to fail: IndistinguishableHistoriesTest.confirmsNoReplayOfAVersionFromBeforeTheHistory, confirmsAForeignRecordThatClaimsAPositionFromBeforeTheHistory, SimulationTest.failsToTellDamageFromAReplay |
 | [K22](K22.md) | B | impossible to fix while the applier writes nothing; fixed once it does | CopyWithoutWatermarkTest.retractsWatermarkThatABackfillByHandHasMovedAheadOfTheApplier; UnclaimedCopyTest.infersNoProgressFromTheRepairOfDamagedRecords; expected to fail: SimulationTest.failsForALateKeyBelowAnInferredWatermark, InferenceLimitTest |
 | [K23](K23.md) | B | superseded by L27; this entry covers only a part | ReplicatedTopicTest.findsHiddenBatchWithoutFollowerOrNewTimestamp, ReplicatedTopicTest.findsHiddenBatchAfterClockStep |
 | [K24](K24.md) | B | fixed | ForgottenDeleteTest, SharedCopyAgentTest.remembersDeleteThatEndsVersionOfAnotherAgent, DeleteSweeperTest.keepsOnlyTheDeleteOfAnEarlierLiveVersion, MovedKeyTest.remembersDeleteInAnotherShardWithoutHistoryOrDisk |
@@ -343,7 +343,7 @@
 | [K33](K33.md) | B | fixed | LuceneContractTest.newReaderFindsEarlierFlippedBit, DamagedSegmentTest.namesNoDocumentByTheFooterChecksumAlone, KafkaLogFilesTest.namesNoIntactRecordWithoutAnotherReplica, KafkaPipelineTest.namesNoIntactRecordWhenSeveralFlipsImitateOne, KafkaLogFilesTest.namesDamagedRecordIfItsFlipsImitateOneInAnotherKey |
 | [K34](K34.md) | B | open; a review disputes the earlier status: not a bug, the upgrade of agents from 6105ff6 is withdrawn | StoredFormatTest |
 | [K35](K35.md) | C | fixed | HiddenVersionTest.confirmsInTimeAGapWhoseContentChangesDuringAHole; SimulationTest.keepsEveryInvariantForEarlierFailures |
-| [K36](K36.md) | C | open, only where the gap table is at its key limit | UnclaimedCopyTest.confirmsALossFromABackupWithFewerRoundsThanTheNewTable, VerdictTest.asksForAllReportsAgainIfItDroppedOneBeforeTheAssignment, SimulationTest.keepsEveryInvariantForEarlierFailures; expected to fail: FullTableLossTest.confirmsTheLossIfOtherGapsFillHalfOfTheTable |
+| [K36](K36.md) | C | fixed | UnclaimedCopyTest.confirmsALossFromABackupWithFewerRoundsThanTheNewTable, VerdictTest.asksForAllReportsAgainIfItDroppedOneBeforeTheAssignment, SimulationTest.keepsEveryInvariantForEarlierFailures, FullTableLossTest |
 | [K37](K37.md) | C | impossible to fix | IndistinguishableHistoriesTest.confirmsALossAfterEveryGapTableWasLost (expected to fail) |
 | [K38](K38.md) | C | not a bug, the upgrade of agents from 6105ff6 is withdrawn | ProtocolVersionTest.refusesANodeThatStatesNoVersion |
 | [K39](K39.md) | C | open; a review disputes the earlier status: not a bug, the upgrade of agents from 6105ff6 is withdrawn | StoredFormatTest |
@@ -410,7 +410,7 @@
 | [K96](K96.md) | E | fixed for a key update; the rest are stated limits | PostgresSourceTest.completesToastValueThatWasReplacedAfterKeyUpdate |
 | [K97](K97.md) | E | not a bug | RecoveryTest.withholdsTheViewShardsOfAnAbsentAgentWhenEveryDiskLostTheirFindings |
 | [K98](K98.md) | E | fixed | SourceEventTest.readsBytesThatAreNoUtf8 |
-| [K99](K99.md) | E | open, one cause is fixed; the runs that showed it were not kept | RestartedCopyAgentTest.namesSkipInTimeThroughTwoRestartsWithSlowScans; `overlapping-faults.yaml`; expected to fail: RestartedCopyAgentTest.namesSkipInTimeThroughACrashLoop |
+| [K99](K99.md) | E | fixed | `RestartedCopyAgentTest`; `overlapping-faults.yaml` |
 | [record-15](record-15.md) | C | fixed | ExplainedGapTest.statesTheAgeOfThePendingWriteAsTheLagOfAYoungGap, callsNoGapLateThatANewTableFoundAtFirst |
 | [record-16](record-16.md) | C | not a bug | PendingWatermarksTest.withholdsWatermarkUntilItsWritesAreVisible |
 | [web-1](web-1.md) | D | fixed | ScenarioIT.printsThreeAnswersInDemo |
@@ -448,28 +448,28 @@
 | [L14](L14.md) | E | open | none yet |
 | [L16](L16.md) | A | fixed | `MysqlRepairTest.keepsTheValuesOfUnwrittenColumns` |
 | [L17](L17.md) | A | fixed | `VerifyTypesTest.refusesUnindexedRowOfLargeTable`, `ProjectionSamplerTest.countsExtraRecordUnlessItsDeleteMayBeLate` |
-| [L18](L18.md) | A | open, partly fixed | MysqlContinuityTest.findsUnloggedWritesToQuietTableLongBeforeItsScrub, SourceScrubPeriodTest; MysqlContinuityTest.statesNoHealthyHeadAfterUnloggedWriteToBusyTable (expected to fail) |
-| [L19](L19.md) | A | open, partly fixed | ScrubCoverageTest.findsRowThatAnIndexLacksWithoutGrants, ScrubCoverageTest.reachesLastRowOfSecondaryIndexWithoutGrants, SecondaryIndexTest; expected to fail: ScrubCoverageTest.findsRowThatAnExpressionIndexLacksWithoutGrants |
+| [L18](L18.md) | A | open, partly fixed | MysqlContinuityTest.findsUnloggedWritesToQuietTableLongBeforeItsScrub, findsUnloggedWriteToBusyTableLongBeforeItsScrub and statesStartOfLastCompleteRead, SourceScrubPeriodTest, ScrubCoverageTest.statesInTheVerdictWhatIsChecked; MysqlContinuityTest.statesNoHealthyHeadAfterUnloggedWriteToBusyTable (expected to fail) |
+| [L19](L19.md) | A | open, partly fixed | ScrubCoverageTest.findsRowThatAnIndexLacksWithoutGrants, reachesLastRowOfSecondaryIndexWithoutGrants and keepsMissOfIndexAcrossRestartOfAgent, IndexLookupTest, SecondaryIndexTest; expected to fail: ScrubCoverageTest.findsRowThatAnIndexOnUserFunctionLacksWithoutGrants |
 | [L2](L2.md) | A | open | none yet |
 | [L20](L20.md) | A | open, partly fixed | TermCheckTest.reachesEveryDocumentAcrossScrubsAndRestarts; expected to fail: TermCheckTest.findsTermInExcess |
-| [L21](L21.md) | A | open, partly fixed | RetentionLimitTest; expected to fail: RetentionLimitTest.findsLostSegmentOfCompactedLogBelowItsSizeLimit |
+| [L21](L21.md) | A | fixed | RetentionLimitTest |
 | [L22](L22.md) | A | fixed | NoteDurabilityTest.keepsEachNoteUnlessEveryDiskThatHeldItIsLost |
 | [L23](L23.md) | A | open, partly fixed | WalEndTest.reportsDamageUntilFlush; expected to fail: WalEndTest.reportsErasedHeaderInRecycledFile |
-| [L24](L24.md) | A | open | none yet |
-| [L25](L25.md) | A | impossible to fix; a count is found once its group rests | `CellEvaluatorTest.datesACountByThousandsOfPendingRows`, `JoinSimulationTest.keepsTheFindingOfACountThatPendingRowsWouldExplain` |
-| [L26](L26.md) | A | open, partly fixed | none yet |
+| [L24](L24.md) | A | open, partly fixed | StalledMetadataTest.statesNoHeadOfFormerLeader, LeaderProofTest, MetadataProgressTest; no expected failure, since the rest depends on timing |
+| [L25](L25.md) | A | open, partly fixed; the rest is impossible to fix | `BusyCountTest`, `JoinSimulationTest.findsWrongCountOfABusyGroupAndClosesItsFindingAfterARecount` |
+| [L26](L26.md) | A | fixed | AbortIndexTest, BrokerAbortIndexTest |
 | [L27](L27.md) | B | open; no fix is possible without hiding a true loss | expected to fail: ReplicatedTopicTest.findsHiddenBatchOfTrimmedLogWithoutFollower |
 | [L28](L28.md) | B | open; no fix is possible without hiding a true loss | expected to fail: AmbiguousSinkTest.blamesNoSinkThatKeepsMarkedRowWithoutSoftDeletes |
 | [L29](L29.md) | B | open, partly fixed | SemanticTextTest; expected to fail: AmbiguousSinkTest.blamesNoSinkForRowsFromBeforeARename |
-| [L3](L3.md) | B | open | none yet |
-| [L30](L30.md) | B | open; two fixes have failed | expected to fail: HiddenVersionTest.neverConfirmsARarelyWrittenKeyWhoseWorkerTrailsBehindTheHistory |
+| [L3](L3.md) | B | fixed | StalledMetadataTest.statesNoHeadOfFormerLeader, MetadataProgressTest.takesOffsetAsAppliedOnlyOnceBrokerStatesAnother |
+| [L30](L30.md) | B | fixed | HiddenVersionTest, LaggingCopyTest.callsKeyThatTrailsBehindACutHistoryUndecidable |
 | [L31](L31.md) | C | fixed | `FanOutAgeTest` |
-| [L32](L32.md) | C | open | none yet |
+| [L32](L32.md) | C | fixed | GtidWatermarkTest.readsOrderOfTransactionsThatPrecedeItsStart |
 | [L33](L33.md) | C | open | KafkaPipelineTest.findsFirstSegmentThatWasLostWhileAgentAndBrokerWereDown (expected to fail) |
 | [L34](L34.md) | C | open | none yet |
 | [L35](L35.md) | C | fixed | LaggingCopyTest.understatesNoLagByTheDelayOfAReply |
 | [L36](L36.md) | D | open | none yet |
-| [L37](L37.md) | D | open | none yet |
+| [L37](L37.md) | D | fixed | StalledMetadataTest.sendsControllerNothingWhileAllReplicasAnswer, CheckBackoffTest |
 | [L38](L38.md) | E | open | none; it depends on the speed of the machine |
 | [L39](L39.md) | E | open | none yet |
 | [L4](L4.md) | B | open | none yet |
@@ -483,10 +483,18 @@
 | [assumptions-2](assumptions-2.md) | A | fixed | BatchClientTest.acceptsOnlyErrorsOfControllerAsContact |
 | [assumptions-3](assumptions-3.md) | A | fixed | SnapshotTest.installsNoSnapshotWhileLogWritesAreQueued, RecoveryRuleTest.floorRefusesWhatTheLostDiskWouldHaveRefused |
 | [assumptions-4](assumptions-4.md) | B | fixed | RefreshTest.waitsForRefreshesIfTheServerRewritesNoEmptyRange |
-| [assumptions-5](assumptions-5.md) | A | fixed | ControllerLeaseTest.endsBeforeSessionOfBroker, UnresponsiveBrokerTest.leavesLeaderThatHasLostController |
+| [assumptions-5](assumptions-5.md) | A | fixed | StalledMetadataTest.statesNoHeadOfFormerLeader, UnresponsiveBrokerTest.leavesLeaderThatHasLostController |
 | [assumptions-6](assumptions-6.md) | C | fixed | ResumptionTest.tellsKnownAttachmentFromRepeatedOneWhateverItsTransactionId |
 | [backlog-r9-1](backlog-r9-1.md) | C | open; found by reading | none that fails; BacklogPacerTest shows the pace |
 | [checkpoints-r6-1](checkpoints-r6-1.md) | E | fixed | `CheckpointDirectoryTest.repeatsInterruptedWriteAtOnce` |
+| [clients-r10-1](clients-r10-1.md) | A | open | none |
+| [clients-r10-2](clients-r10-2.md) | C | open | none |
+| [clients-r10-3](clients-r10-3.md) | A | open | none |
+| [clients-r10-4](clients-r10-4.md) | D | open | none |
+| [clients-r10-5](clients-r10-5.md) | B | open | none |
+| [clients-r10-6](clients-r10-6.md) | B | open | none |
+| [clients-r10-7](clients-r10-7.md) | B | open | none |
+| [clients-r10-8](clients-r10-8.md) | C | open | none |
 | [clients-r7-1](clients-r7-1.md) | A | fixed | NamedTablesTest.waitsForCommitThatIsNotFlushedYet |
 | [clients-r7-10](clients-r7-10.md) | A | fixed | `PostgresRepairTest.refusesSourceFromBaseBackup` |
 | [clients-r7-11](clients-r7-11.md) | A | fixed | `RandomizedRepairTest` of both connectors, `PostgresRepairTest.keepsRowsThatTriggerHasRewritten` |
@@ -541,7 +549,7 @@
 | [core-r7-6](core-r7-6.md) | D | fixed | `KeyTableOrderTest` |
 | [core-r7-7](core-r7-7.md) | D | fixed | `SlowCopyScanTest` |
 | [core-r7-8](core-r7-8.md) | E | fixed | `DeleteSweeperTest` |
-| [ddl-r6-1](ddl-r6-1.md) | C | open, partly fixed | AuditStreamTest.wakesIdleCallWhenTheHeadPassesAnUnloggedChange; UnloggedChangeCheckTest.judgesRecordThatMatchedOnAnotherSourceAgentAtThePositionOfTheChange (expected to fail) |
+| [ddl-r6-1](ddl-r6-1.md) | C | fixed | UnloggedChangeCheckTest.judgesRecordThatMatchedOnAnotherSourceAgentAtThePositionOfTheChange, AuditStreamTest.wakesIdleCallWhenTheHeadPassesAnUnloggedChange |
 | [engines-r3-1](engines-r3-1.md) | D | fixed | MappingTest.routesByTheParentOfAJoinField, MappingTest.routesByAnOptionalMemberThatTheMappingDoesNotList |
 | [explain-r6-1](explain-r6-1.md) | C | fixed | ExplainedGapTest.callsNoRecordLateThatTheVerdictsGapCoversAndANewTableLacks |
 | [faults-r4-1](faults-r4-1.md) | E | fixed | DurableSlotTest.keepsHistoryIfWritesSurroundANewScale, and the fault case `rescaled-copy` |
@@ -563,7 +571,7 @@
 | [field-r7-1](field-r7-1.md) | A | fixed | `RegistryFormatTest.decodesProtobufField` |
 | [indexes-r7-7](field-r7-1.md) | A | fixed | `RegistryFormatTest.decodesProtobufField` |
 | [field-r7-10](field-r7-10.md) | C | open, partly fixed | `TopicVerdictTest.findsEncodedValueThatReplacesVerifiedOne` |
-| [field-r7-11](field-r7-11.md) | B | open, probably fixed; the input that showed it was not run again | `AvroFormatTest.decodesEachTypeInUnions`, `RegistryFormatTest.findsTypeAndDefaultInEachStructureOfJsonSchema` |
+| [field-r7-11](field-r7-11.md) | B | fixed | `SchemaStructureTest`, `AvroFormatTest.decodesEachTypeInUnions`, `RegistryFormatTest.findsTypeAndDefaultInEachStructureOfJsonSchema` |
 | [field-r7-12](field-r7-12.md) | B | open, probably fixed; the input that showed it was not run again | `ColumnComparisonTest.givesValueTheFormOfTheSource` |
 | [field-r7-13](field-r7-13.md) | C | open, probably fixed; the input that showed it was not run again | `VerifyCoverageTest.auditsEveryKeyIfTooManyHashesDifferForEqualValues`, `VerifyTypesTest.provesNumbersOfAnotherScaleEqualByTheirHashes` |
 | [field-r7-14](field-r7-14.md) | C | open, probably fixed; the input that showed it was not run again | `MysqlVerifyTest.verifiesIntactTableWhoseBinlogCannotBeFollowed` |
@@ -575,7 +583,7 @@
 | [field-r7-7](field-r7-7.md) | C | fixed | `RegistryFormatTest.decodesProtobufField` |
 | [field-r7-8](field-r7-8.md) | E | fixed | `MysqlRepairTest.keepsTheValuesOfUnwrittenColumns` |
 | [field-r7-9](field-r7-9.md) | C | fixed | `ElasticsearchTest.acceptsRuntimeFieldsThatReadTheirValues` |
-| [gap-r6-1](gap-r6-1.md) | B | impossible to fix once the half-applied reads span 15 s; open for shorter spans | IndistinguishableHistoriesTest.restartsTheAgeOfAKeyThatIsCorrectOnlyBetweenReads (expected to fail) |
+| [gap-r6-1](gap-r6-1.md) | B | open, partly fixed: fixed for half-applied reads that span up to 10 s; impossible to fix from 15 s on | HalfAppliedKeyTest; expected to fail: IndistinguishableHistoriesTest.restartsTheAgeOfAKeyThatIsCorrectOnlyBetweenReads |
 | [gap-r6-2](gap-r6-2.md) | C | open | SimulationTest.failsForALossThatTheLastBackupCannotShow (expected to fail) |
 | [gap-r6-3](gap-r6-3.md) | C | open | SimulationTest.failsForALossWithoutARowThatCompactionExcuses (expected to fail) |
 | [idle-r6-1](idle-r6-1.md) | C | fixed | RenewalGroupTest.keepsHeadTimeOfMemberWhoseDateIsLaterThanItsGroups |
@@ -595,13 +603,13 @@
 | [indexes-r7-6](indexes-r7-5.md) | A | fixed | `ElasticsearchTest.asksFlattenedFieldForItsLongestValue` |
 | [indexes-r7-8](indexes-r7-8.md) | B | fixed | `DroppedValueTest`, `TermCheckTest.acceptsIntactValuesWhoseOffsetsMislead` |
 | [indexes-r7-9](indexes-r7-9.md) | B | fixed | `ValueEqualityTest.givesEachRoundingAndExactnessItsOwnFingerprint` |
-| [inference-r6-1](inference-r6-1.md) | C | open | its cases, which are expected to fail |
-| [record-r7-3](inference-r6-1.md) | C | open | its cases, which are expected to fail |
-| [join-age-1](join-age-1.md) | C | open | its cases, which are expected to fail |
-| [record-r7-4](join-age-1.md) | C | open | its cases, which are expected to fail |
+| [inference-r6-1](inference-r6-1.md) | C | fixed | UnobservedWritesTest |
+| [record-r7-3](inference-r6-1.md) | C | fixed | UnobservedWritesTest |
+| [join-age-1](join-age-1.md) | C | fixed | `JoinSimulationTest.namesTheGapOfABusyRecordInTimeThroughARestartOfTheCopyAgent` |
+| [record-r7-4](join-age-1.md) | C | fixed | `JoinSimulationTest.namesTheGapOfABusyRecordInTimeThroughARestartOfTheCopyAgent` |
 | [join-verified-1](join-verified-1.md) | A | not a bug; the checker was wrong | `testing/independent-check` with `--seed 7002 --source postgresql --outages disk-loss --faults dense --named-tables`; its record was checked again for this rule and view |
 | [joins-r6-1](joins-r6-1.md) | C | fixed | the fault case `joined-promotion` |
-| [joins-r6-2](joins-r6-2.md) | C | open | JoinSimulationTest.failsForAPositionThatLaterRowsExplain (expected to fail) |
+| [joins-r6-2](joins-r6-2.md) | C | fixed | `JoinSimulationTest.keepsEveryInvariantForEarlierFailures`, offsets 900775 and 900777 |
 | [kafka-lease-1](kafka-lease-1.md) | E | fixed | UnresponsiveBrokerTest.leavesLeaderThatHasLostController, ReplicaEpochCheckTest |
 | [kafka-r3-1](kafka-r3-1.md) | D | fixed | SilentConnectionTest |
 | [kafka-r3-2](kafka-r3-2.md) | B | fixed | LeaderEpochTest.deliversRecordsOfFormerEpochThatLeaderHas, KafkaLogFilesTest.statesNoLagForRecordsThatNoLeaderConfirms |
@@ -649,6 +657,13 @@
 | [mysql-r7-7](mysql-r7-7.md) | A | fixed | `ValueTest` |
 | [mysql-r7-8](mysql-r7-8.md) | B | fixed | MysqlContinuityTest.probesHostsAsSoonAsCopyHasForeignTransaction |
 | [mysql-r7-9](mysql-r7-9.md) | B | fixed | SourceContinuityTest.blamesNoCopyThatEqualsTheSource, MysqlContinuityTest.statesNoHeadBeforeRequestedVerification |
+| [operator-r10-1](operator-r10-1.md) | A | open | its cases, which are expected to fail |
+| [operator-r10-2](operator-r10-2.md) | C | open | its case, which is expected to fail |
+| [operator-r10-3](operator-r10-3.md) | B | open | its case, which is expected to fail |
+| [operator-r10-4](operator-r10-4.md) | E | open | its case, which is expected to fail |
+| [operator-r10-5](operator-r10-5.md) | B | open | its case, which is expected to fail |
+| [operator-r10-6](operator-r10-6.md) | C | open | its case, which is expected to fail |
+| [operator-r10-7](operator-r10-7.md) | C | open | its case, which is expected to fail |
 | [operator-r7-1](operator-r7-1.md) | A | fixed | OutdatedFileTest, NodeHealthTest.namesTheNodeWhoseFileDiffersFromMost |
 | [operator-r7-10](operator-r7-10.md) | E | fixed | `RepairCommandTest.refusesEmptySelection` |
 | [operator-r7-11](operator-r7-11.md) | C | fixed | ContinuousHistoryTest.handsOverTrimmedLogFromAgentsThatAreNoSourceAgentsAnyMore |
@@ -668,6 +683,11 @@
 | [operator-r8-1](operator-r8-1.md) | A | fixed | RetransmissionFilterTest |
 | [operator-r8-2](operator-r8-2.md) | D | fixed | StoredFormatTest.repeatsARestoreThatHasFailed |
 | [operator-r8-3](operator-r8-3.md) | E | open | its cases, which are expected to fail |
+| [overload-r10-1](overload-r10-1.md) | D | open | none yet |
+| [overload-r10-2](overload-r10-2.md) | D | open | none yet |
+| [overload-r10-3](overload-r10-3.md) | C | open | none yet |
+| [overload-r10-4](overload-r10-4.md) | C | open | none yet |
+| [overload-r10-5](overload-r10-5.md) | C | open | none yet |
 | [overload-r9-1](overload-r9-1.md) | C | open | `slow-agents.yaml`; no expected failure, since it depends on CPU time |
 | [postgresql-r3-1](postgresql-r3-1.md) | A | fixed | HostSelectionTest.endsSessionWhenAnIdleFormerPrimaryReturns, HostSelectionTest.refusesPrimariesOfTwoSystemsButNotTwoAddressesOfOneServer |
 | [postgresql-r3-2](postgresql-r3-2.md) | B | fixed | WatermarkSourceTest.refusesSlotThatDebeziumReadsAlsoWhileItIsDisconnected |
@@ -675,6 +695,17 @@
 | [raft-r6-1](raft-r6-1.md) | C | fixed | `majority-returns-after-long-outage` |
 | [rebuild-r6-1](rebuild-r6-1.md) | B | fixed | NoteDurabilityTest.isUnknownWhileNoReadSupportsARestoredFinding, RebuildTest.isNotMissingOnEvidenceFromBeforeTheAdoptionOfAnUndecidableFinding |
 | [record-r7-2](rebuild-r6-1.md) | B | fixed | NoteDurabilityTest.isUnknownWhileNoReadSupportsARestoredFinding, RebuildTest.isNotMissingOnEvidenceFromBeforeTheAdoptionOfAnUndecidableFinding |
+| [record-r10-1](record-r10-1.md) | B | open | none yet |
+| [record-r10-10](record-r10-10.md) | A | fixed | ColumnChangeVerdictTest.verifiesNoStoppedSubscriberThroughAColumnThatItLacks |
+| [record-r10-11](record-r10-11.md) | C | open | none yet |
+| [record-r10-2](record-r10-2.md) | A | fixed | MysqlContinuityTest.statesNoCommitBoundWhileTwoHostsAcceptWrites |
+| [record-r10-3](record-r10-3.md) | A | fixed | TopicVerdictTest.waitsForTransactionThatIsOpenAtTheCall |
+| [record-r10-4](record-r10-4.md) | A | fixed | MovedKeyCoincidenceTest |
+| [record-r10-5](record-r10-5.md) | A | open | none yet |
+| [record-r10-6](record-r10-6.md) | A | open | none yet |
+| [record-r10-7](record-r10-7.md) | A | open | none yet |
+| [record-r10-8](record-r10-8.md) | A | open | none yet |
+| [record-r10-9](record-r10-9.md) | A | open | none yet |
 | [record-r7-1](record-r7-1.md) | A | fixed | DurableSlotTest.statesNoHeadFromOwnPointThatWasRefusedBeforeItsSlotWasReplaced |
 | [L1](record-r7-1.md) | A | fixed | DurableSlotTest.statesNoHeadFromOwnPointThatWasRefusedBeforeItsSlotWasReplaced |
 | [record-r7-10](record-r7-10.md) | A | fixed | NoteDurabilityTest.keepsEachNoteUnlessEveryDiskThatHeldItIsLost |
@@ -692,24 +723,24 @@
 | [record-r8-6](record-r8-6.md) | E | fixed | ThrottleEndpointTest.endsNoPauseByAMonitorWhoseClockIsAhead |
 | [record-r8-7](record-r8-7.md) | C | fixed | ClientCommandsTest.prefersAMonitorWhoseDiskIsNotFull |
 | [record-r8-8](record-r8-8.md) | A | fixed | LaggingCopyTest.callsNoStoppedCopyCaughtUpAfterDowntimeOfAgentWithSlowClock |
-| [record-r8-9](record-r8-9.md) | A | fixed | ControllerLeaseTest.letsBrokerApplyElectionsAfterLackOfChecks |
+| [record-r8-9](record-r8-9.md) | A | fixed | MetadataProgressTest, StalledMetadataTest.statesNoHeadOfFormerLeader |
 | [remainder-r8-10](remainder-r8-10.md) | C | open | none yet |
 | [remainder-r8-11](remainder-r8-11.md) | C | open | none yet |
 | [remainder-r8-12](remainder-r8-12.md) | A | fixed | `SurrogateKeyTest` of both connectors |
-| [remainder-r8-13](remainder-r8-13.md) | B | open | none yet |
+| [remainder-r8-13](remainder-r8-13.md) | C | open, partly fixed | UnreadKeyTest.blamesNoCopyWhoseColumnSpellsUnscaledKeyOtherwise; UnreadKeyTest.comparesUnscaledKeyByValue (expected to fail) |
 | [remainder-r8-14](remainder-r8-14.md) | C | open | none yet |
-| [remainder-r8-15](remainder-r8-15.md) | B | open | none yet |
-| [remainder-r8-16](remainder-r8-16.md) | C | open | none yet |
+| [remainder-r8-15](remainder-r8-15.md) | B | fixed | GtidWatermarkTest.refusesReplicaOfUnlistedWriter |
+| [remainder-r8-16](remainder-r8-16.md) | C | fixed | IncidentMergerTest.keepsEndedIncidentsWhileTheLeadersClockIsAYearAhead |
 | [remainder-r8-17](remainder-r8-17.md) | A | impossible to fix while the application adds no difference; fixed otherwise | `GrowthCheckTest` |
 | [remainder-r8-18](remainder-r8-18.md) | D | open | `MysqlScanTest.readsEachRowOfEnumKeyOnceWithoutStatistics`, which is expected to fail |
 | [remainder-r8-2](remainder-r8-2.md) | A | fixed | `ReplicaVerdictTest.findsTransactionThatReplicaSkipsInItsRelayLog`, `reportsHoleInStoredGtidSetAsOverdue` |
 | [remainder-r8-3](remainder-r8-3.md) | B | not a bug | `LinkedRowTest.keepsOneFindingForLostRowUnderUpdates` |
 | [remainder-r8-4](remainder-r8-4.md) | C | open | none yet |
 | [remainder-r8-5](remainder-r8-5.md) | C | open | none yet |
-| [remainder-r8-6](remainder-r8-6.md) | C | open | none yet |
-| [remainder-r8-7](remainder-r8-7.md) | C | open | none yet |
-| [remainder-r8-8](remainder-r8-8.md) | D | open | none yet |
-| [remainder-r8-9](remainder-r8-9.md) | C | open | none yet |
+| [remainder-r8-6](remainder-r8-6.md) | C | open, partly fixed | RewriteTest.statesHeadsDuringVerificationUnlessValuesWereConverted; RewriteTest.statesHeadsDuringVerificationAfterChangeOfCatalog (expected to fail) |
+| [remainder-r8-7](remainder-r8-7.md) | C | fixed | CopyReaderDelayTest.waitsForOnlyOneOfManyLockedTables |
+| [remainder-r8-8](remainder-r8-8.md) | D | fixed | MysqlScanTest.readsEachRowOnceIfEnumKeyHasManyLabels |
+| [remainder-r8-9](remainder-r8-9.md) | C | fixed | MysqlScanTest.completesSnapshotWhileLaterCommitsAwaitTheirAcknowledgement |
 | [repair-r6-1](repair-r6-1.md) | A | fixed | MysqlRepairTest.refusesKeyWithAnotherCaselessCollation |
 | [restore-1](restore-1.md) | A | fixed | DurableSlotTest.statesNoHeadFromOldCheckpointWhoseLostCommitIsBelowANewSlot |
 | [review-r4-1](review-r4-1.md) | A | fixed | IdleViewShardTest.advancesNoSharedCopyPastItsListedPosition |
@@ -724,7 +755,9 @@
 | [review7-6](review7-6.md) | D | fixed | StatementTest |
 | [review7-7](review7-7.md) | D | fixed | `SlowCopyScanTest` |
 | [review7-9](review7-9.md) | D | fixed | `MysqlVerifyTest.waitsForReplicaAfterFailoverWithOnlySelectAndFewLogins` |
-| [rows-r9-1](rows-r9-1.md) | C | open | expected to fail: `KeylessSimulationTest.failsToConfirmLostRowWithPendingUpdatesInTime` |
+| [rows-r10-1](rows-r10-1.md) | A | fixed | `KeylessSimulationTest.verifiesNoDamagedPositionBelowASnapshot` |
+| [rows-r10-2](rows-r10-2.md) | A | fixed | `KeylessSimulationTest.keepsFindingOfEqualRowsThroughANewSnapshot` |
+| [rows-r9-1](rows-r9-1.md) | C | fixed | `KeylessSimulationTest.confirmsLostRowWithPendingUpdatesInTime`, `LinkedRowTest.confirmsNoGapOfCopyThatStopsWithinTwoUpdatesInARow` |
 | [scale-r7-1](scale-r7-1.md) | A | fixed | CoincidenceTest; SimulationTest.keepsEveryInvariant (`P1_VERIFIED_POSITION_IS_REACHED`) |
 | [scale-r7-2](scale-r7-2.md) | C | open, partly fixed | `ScrubPassTest`, `DecoderPoolTest`, `ReplicaFollowerTest`, `CopyShardTest`, `IndexCheckpointTest`; no expected failure, since it depends on CPU time |
 | [scale-r7-3](scale-r7-3.md) | C | open, partly fixed | FloodPlanningTest, GroupListCodecTest, FailureReportTest, SettledBackupTest, JsonStreamsTest; `skips-at-peak.yaml`, which depends on timing |
@@ -742,7 +775,7 @@
 | [stress-6](stress-6.md) | B | fixed | MovedKeyTest.reportsNoGapForMovedRowWhoseVersionIsUndecodable |
 | [stress-7](stress-7.md) | C | fixed | HotKeyTest.confirmsAKeyThatAlternatesBetweenOldVersions, HotKeyTest.confirmsNoKeyThatTrailsAReplayAfterARewind |
 | [stress-8](stress-8.md) | D | fixed | SilentConnectionTest.recoversFromConnectionsThatAreNeverAnswered |
-| [tables-r7-10](tables-r7-10.md) | C | open | its cases, which are expected to fail |
+| [tables-r7-10](tables-r7-10.md) | C | fixed | `BusyCountTest.closesFindingOfBusyCountOnlyOnceItIsExactAtTheWatermark` |
 | [tables-r7-11](tables-r7-11.md) | E | fixed | JoinMaintainerTest.selectsTheRecordsOfARowBeyondTheLimitOfItsSearch |
 | [tables-r7-12](tables-r7-12.md) | A | fixed | CellEvaluatorTest.requiresOneVersionOfEachRowOfACollection; JoinSimulationTest, whose oracle now identifies rows |
 | [tables-r7-13](tables-r7-13.md) | C | fixed | `SourceScrubScheduleTest` |
@@ -751,7 +784,7 @@
 | [tables-r7-15](tables-r7-15.md) | B | fixed | the case |
 | [tables-r7-16](tables-r7-16.md) | B | fixed | the case |
 | [tables-r7-18](tables-r7-18.md) | E | fixed | `SuspendedReaderTest.suspendsBesideAnUnreadableTableUntilTheRoleMayReadIt` |
-| [tables-r7-19](tables-r7-19.md) | C | open | its cases, which are expected to fail |
+| [tables-r7-19](tables-r7-19.md) | C | fixed | `JoinSimulationTest.findsForeignElementWhileAnotherOneComesAndGoes`, `CellEvaluatorTest.excusesBothArraysOfAMoveUntilItsPosition` |
 | [tables-r7-2](tables-r7-2.md) | A | fixed | JoinedViewTest.keepsLookedUpValuesAndCountsWithTheirElements; JoinConfigTest.refusesFieldOfElementsFromFurtherCollection |
 | [tables-r7-20](tables-r7-20.md) | B | fixed | SourceContinuityTest.blamesNoCopyThatEqualsTheSource, CatalogContinuityTest.statesNoHeadBeforeItHasTheChangedRows |
 | [tables-r7-3](tables-r7-3.md) | A | fixed | NoteDurabilityTest.staysOpenIfItsTableLeavesTheViewAndAnotherTakesTheName |
@@ -766,8 +799,8 @@
 | [truth-r4-5](truth-r4-5.md) | A | fixed | AgentTest.namesItsSavedFindingsAfterARestartWhileTheServerIsDown, RebuildTest.namesAStoresProblemButWithholdsTheListWhileAnyDiskShowsALostFinding, withholdsOnAMonitorThatRecoveredAfterTheLeaderHadSeenTheLoss, RecoveryTest.withholdsTheListOfAMisconfiguredStoreWhoseAgentHoldsAnUnlistedFinding |
 | [truth-r4-6](truth-r4-6.md) | C | impossible to fix | SimulationTest.failsToTellDamageToALateKeyFromProgress (expected to fail) |
 | [turns-r9-1](turns-r9-1.md) | C | fixed | SlowAgentTest.namesAndClosesAFindingWhileAgentsRunInTurns |
-| [unlogged-insert-1](unlogged-insert-1.md) | B | open | SourceContinuityTest.blamesNoCopyForRowThatTheSourceHasGainedWithoutItsFeed (expected to fail) |
-| [unreadable-r9-1](unreadable-r9-1.md) | A | open | GapConfirmationTest.keepsTheFindingOfAnUnreadableRecordUntilItsDeleteIsApplied (expected to fail) |
+| [unlogged-insert-1](unlogged-insert-1.md) | B | fixed | UnreadKeyTest |
+| [unreadable-r9-1](unreadable-r9-1.md) | A | fixed | GapConfirmationTest.keepsTheFindingOfAnUnreadableRecordUntilItsDeleteIsApplied, GapConfirmationTest.callsNoCopyLateWhosePendingDeleteMayHideAnUnreadableRecord |
 | [user-gaps-1](user-gaps-1.md) | A | fixed | TableNamesTest, TableMovesTest, FindingOwnershipTest.dropsItsGroupWithoutARepairWhenTheShardGetsAnotherTable |
 | [user-gaps-2](user-gaps-2.md) | E | fixed | RebuildTest.namesAStoresProblemButWithholdsTheListWhileAnyDiskShowsALostFinding, RecoveryTest.namesAStoresProblemAndListsFindingsAlsoAfterARestartOfEveryNode, RecoveryTest.newClusterNamesTheCauseButStatesNoCountBeforeItsFirstAudit, SampleCommandTest |
 | [user-gaps-3](user-gaps-3.md) | E | open, the false warnings are fixed; the unused hashes still cost CPU time | ProjectionScopeTest; no expected failure, since only CPU time differs |
@@ -783,7 +816,7 @@
 | [verdicts-r8-4](verdicts-r8-4.md) | B | fixed | `LinkedRowTest.confirmsNoGapOfCopyThatStopsBetweenDeleteAndInsertOfUpdate` |
 | [verdicts-r8-5](verdicts-r8-5.md) | A | fixed | `ReleasedSignatureTest.keepsContentSignatureOfTopic` |
 | [verify-r5-1](verify-r5-1.md) | A | fixed | `TextTransferTest` |
-| [watermark-r8-1](watermark-r8-1.md) | C | open, seen once; no fix tried | `testing/independent-check` with `--seed 2 --source postgresql --outages mixed --faults dense --named-tables`; no expected failure, since the trigger is not isolated |
+| [watermark-r8-1](watermark-r8-1.md) | C | fixed | CopyReaderDelayTest.statesNoWatermarkOfSubscriberBeforeItsFirstOneIsVisible |
 | [web-r7-1](web-r7-1.md) | B | fixed | WebUiStatementTest.describesAFindingThroughItsRepair |
 | [web-r7-10](web-r7-10.md) | B | fixed | WebUiStatementTest.describesAFindingThroughItsRepair |
 | [web-r7-11](web-r7-11.md) | B | fixed | WebUiStatementTest.describesADeadHostThroughFurtherFailures |
@@ -807,4 +840,4 @@
 | [writes-r8-5](writes-r8-5.md) | B | fixed | `RowFormTest.parsesMoneyThatIsStoredAsText` |
 | [writes-r8-6](writes-r8-6.md) | D | fixed | `PostgresRepairTest.refusesCopyOfPartialPublication` |
 | [writes-r8-7](writes-r8-7.md) | D | fixed | `PostgresRepairTest.insertsNoRowThatRefreshOfTheSubscriptionWillCopy` |
-| [zone-r6-1](zone-r6-1.md) | C | fixed | `CheckBackoffTest`, `ControllerLeaseTest.recoversFromFailedCheckByContactFromAnotherCheck`; `zone-loss-fleet.yaml` on separate machines |
+| [zone-r6-1](zone-r6-1.md) | C | fixed | `CheckBackoffTest`, `StalledMetadataTest.sendsControllerNothingWhileAllReplicasAnswer`; `zone-loss-fleet.yaml` on separate machines |
