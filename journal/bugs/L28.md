@@ -2,8 +2,8 @@
 
 - IDs: L28
 - Severity: B
-- Status: open; no fix is possible without hiding a true loss
-- Test: expected to fail: AmbiguousSinkTest.blamesNoSinkThatKeepsMarkedRowWithoutSoftDeletes
+- Status: fixed
+- Test: AmbiguousSinkTest, TopicVerdictTest.expectsRemovalOfRowThatFlattenedEventMarksAsDeleted
 
 Listed by a model-run review of 04327ffc.
 
@@ -12,6 +12,9 @@ Listed by a model-run review of 04327ffc.
 - **Promise:** P2
 - **Evidence:** `docs/connectors/kafka.md`
 
-**Proof.** The view omits `__deleted`. History A: the sink is meant to keep marked rows, and its readers filter them. History B: it is meant to remove them, and upserts the marker as a row, or skips it. The topic,
-the compared fields and the watermark are equal, and even the sink's write is the same if it upserts. P2 demands `MISSING` in B. Answering `UNKNOWN` until the sink has been seen to remove a marked row would hide
-every sink that applies no delete at all. A view that compares `__deleted` can tell, and is a `configuration_mismatch`.
+**Two truths.** The view omits `__deleted`. In one, the sink is meant to keep marked rows. In the other it is meant to remove them, and has missed this one. The topic, the compared fields and the watermark are equal.
+
+**Fix.** Such a row is now undecidable, as it already was in a view that compares `__deleted`. It is a finding if a fact decides: the sink was verified without that row or without an earlier marked one, a tombstone follows, or `soft_deletes` is `false`.
+The earlier marker is searched in the 4,096 offsets before. I had wrongly thought that this would hide a sink that applies no delete: it is named, with both remedies.
+
+**Cost.** A sink that must remove marked rows, and misses one with no other in that range, is `UNKNOWN` instead of `MISSING` until the option is set. Up to four missed deletes in 3 s are read from the topic before their findings open.

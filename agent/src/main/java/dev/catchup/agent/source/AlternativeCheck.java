@@ -26,6 +26,7 @@ import dev.catchup.spi.copy.FieldStorage;
 import dev.catchup.spi.source.AlternativeLookup;
 import dev.catchup.spi.source.DocumentLookup;
 import dev.catchup.spi.source.Source;
+import dev.catchup.spi.source.SurplusRowLookup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,6 +81,7 @@ final class AlternativeCheck {
   private final Projection projection;
   private final int projectionIndex;
   private final long hashSeed;
+  private final SurplusRowCheck surplusRows;
   private int remainingSampleCount;
   private long refillNanos = System.nanoTime();
   private @Nullable Problem problem;
@@ -89,6 +91,7 @@ final class AlternativeCheck {
     this.projection = projection;
     this.projectionIndex = projectionIndex;
     this.hashSeed = hashSeed;
+    surplusRows = new SurplusRowCheck(projection, projectionIndex, hashSeed);
   }
 
   /** Does not block. */
@@ -103,6 +106,13 @@ final class AlternativeCheck {
                 : next);
   }
 
+  /** Returns the states whose records may have another form. It does not block. */
+  Predicate<KeyState> selectCandidates(ShardId shard) {
+    return servers.getSource(shard.number()) instanceof SurplusRowLookup lookup
+        ? state -> isUnexplained(state) || surplusRows.isCandidate(lookup, state)
+        : AlternativeCheck::isUnexplained;
+  }
+
   /**
    * Returns a replacement for {@code evaluation} if its keys, or recent ones of the view, show
    * another form. An unexplained key is then undecidable until it is known to have no such form.
@@ -110,14 +120,14 @@ final class AlternativeCheck {
   Optional<SourceMessage> reviseEvaluation(
       ShardHandle shard, Evaluation evaluation, List<FieldStorage> fields) {
     KeyReport keys = evaluation.keys();
-    List<KeyState> unexplainedStates =
-        keys.states().stream().filter(AlternativeCheck::isUnexplained).toList();
+    Predicate<KeyState> isCandidate = selectCandidates(shard.getId());
+    List<KeyState> unexplainedStates = keys.states().stream().filter(isCandidate).toList();
     Progress verified = verifiedByShard.get(shard.getId());
     Target target =
         new Target(shard, fields, verified == null ? Positions.NONE : verified.verifiedPosition());
     Problem found = unexplainedStates.isEmpty() ? null : findProblem(target, unexplainedStates);
     Predicate<KeyState> mayHaveOtherForm =
-        state -> isUnexplained(state) && !new Outcome(null).equals(getOutcome(target, state));
+        state -> isCandidate.test(state) && !new Outcome(null).equals(getOutcome(target, state));
     if (found == null || unexplainedStates.stream().noneMatch(mayHaveOtherForm)) {
       return Optional.empty();
     }
@@ -132,7 +142,9 @@ final class AlternativeCheck {
     List<KeyState> samples =
         states.stream()
             .filter(state -> getOutcome(target, state) == null)
-            .sorted(Comparator.comparing(AlternativeCheck::hasLaterWrite))
+            .sorted(
+                Comparator.comparing(AlternativeCheck::hasLaterWrite)
+                    .thenComparing(state -> !isUnexplained(state)))
             .limit(remainingSampleCount)
             .toList();
     if (!samples.isEmpty()) {
@@ -183,14 +195,34 @@ final class AlternativeCheck {
 
   private @Nullable Problem compareRecord(Target target, KeyState state) throws IOException {
     LatestWrite latest = target.shard().call(shard -> findLatestWrite(shard, state)).orElse(null);
+    ShardId shardId = target.shard().getId();
+    SurplusRowLookup surplusLookup =
+        !isUnexplained(state)
+                && servers.getSource(shardId.number()) instanceof SurplusRowLookup lookup
+            ? lookup
+            : null;
     if (latest == null) {
-      return null;
+      // A copy that was verified without the row has gained it since.
+      return surplusLookup == null || target.verifiedPosition() > state.position()
+          ? null
+          : surplusRows
+              .explainUnwrittenKey(surplusLookup, shardId)
+              .map(explanation -> new Problem(Reason.CONFIGURATION_MISMATCH, explanation))
+              .orElse(null);
     }
     byte[] key = latest.key().toByteArray();
     long fingerprint = state.held().fingerprint();
     for (long position : LongStream.of(state.position(), latest.position()).distinct().toArray()) {
       Optional<String> explanation = findAlternative(target, key, position, fingerprint);
-      if (explanation.isEmpty()) {
+      if (surplusLookup != null) {
+        long verifiedPosition = target.verifiedPosition();
+        if (explanation.isPresent()
+            && (verifiedPosition >= position
+                || surplusRows.removesMarkedRows(
+                    surplusLookup, target.shard(), position, verifiedPosition))) {
+          return null;
+        }
+      } else if (explanation.isEmpty()) {
         explanation = findStorageEffect(target, key, position, fingerprint);
       }
       if (explanation.isPresent()) {

@@ -238,7 +238,9 @@ final class AuditedView implements ViewChecks {
     alternatives.recordProgress(handle.getId(), evaluation.progress());
     List<KeyState> states = evaluation.keys().states();
     Optional<Supplier<Optional<SourceMessage>>> alternativeCheck =
-        !isJoined && !states.isEmpty() && states.stream().anyMatch(AlternativeCheck::isUnexplained)
+        !isJoined
+                && !states.isEmpty()
+                && states.stream().anyMatch(alternatives.selectCandidates(handle.getId()))
             ? Optional.of(
                 () ->
                     alternatives.reviseEvaluation(

@@ -10,8 +10,9 @@ import java.util.Set;
 /**
  * A configured source store. Thread-safe. Its capabilities are {@link LogRetention}, {@link
  * DocumentLookup}, {@link CurrentRecordLookup}, {@link AlternativeLookup}, {@link
- * RetainedLogLookup}, {@link KeyFormat}, {@link CrossShardLog}, {@link BudgetedSource}, {@link
- * SchemalessSource}, {@link CredentialReload}, {@link StoreCheck} and {@link OptionNotes}.
+ * SurplusRowLookup}, {@link RetainedLogLookup}, {@link KeyFormat}, {@link CrossShardLog}, {@link
+ * BudgetedSource}, {@link SchemalessSource}, {@link CredentialReload}, {@link StoreCheck} and
+ * {@link OptionNotes}.
  */
 public interface Source {
   /**

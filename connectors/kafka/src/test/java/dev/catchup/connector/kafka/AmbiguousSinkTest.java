@@ -13,11 +13,16 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Intact sinks of a Debezium topic that have a row which a damaged sink would have too. */
+@Execution(ExecutionMode.CONCURRENT)
 class AmbiguousSinkTest {
   private static final String ROW = "{\"title\":\"title\"}";
+
+  private static final String MARKER = "{\"title\":\"title\",\"__deleted\":\"true\"}";
 
   private final String topic = "topic-" + UUID.randomUUID();
   private final Map<String, String> titlesByKey =
@@ -26,21 +31,47 @@ class AmbiguousSinkTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail(value = "L28", withExceptions = AssertionError.class)
   void blamesNoSinkThatKeepsMarkedRowWithoutSoftDeletes() throws Exception {
-    assertThat(auditSink("extra", ROW, "{\"title\":\"title\",\"__deleted\":\"true\"}"))
+    assertThat(auditSink("", "extra", ROW, MARKER))
+        .contains("soft_deletes")
         .doesNotContain("MISSING");
   }
 
   @Test
-  @ExpectedToFail(value = "L29", withExceptions = AssertionError.class)
+  void blamesSinkThatKeepsMarkedRowAgainstTheOption() throws Exception {
+    assertThat(auditSink("soft_deletes: false,", "extra", ROW, MARKER)).contains("MISSING");
+  }
+
+  @Test
+  void blamesSinkThatKeepsMarkedRowAfterItsTombstone() throws Exception {
+    assertThat(auditSink("", "extra", ROW, MARKER, null)).contains("MISSING");
+  }
+
+  @Test
   void blamesNoSinkForRowsFromBeforeARename() throws Exception {
-    assertThat(auditSink("other", "{\"op\":\"u\",\"after\":%s}".formatted(ROW)))
+    assertThat(auditSink("", "other", createEvent("u")))
+        .contains("send a snapshot")
         .doesNotContain("MISSING");
   }
 
+  /** The first row of a renamed table looks like that of a new one. */
+  @Test
+  @ExpectedToFail(value = "L29", withExceptions = AssertionError.class)
+  void blamesNoSinkIfRenamedTableHasOnlyHadInserts() throws Exception {
+    assertThat(auditSink("", "other", createEvent("c"))).doesNotContain("MISSING");
+  }
+
+  @Test
+  void blamesSinkForForeignRowOfTopicWithSnapshot() throws Exception {
+    assertThat(auditSink("", "other", createEvent("u"), createEvent("r"))).contains("MISSING");
+  }
+
+  private static String createEvent(String operation) {
+    return "{\"op\":\"%s\",\"after\":%s}".formatted(operation, ROW);
+  }
+
   /** Returns the first verdict that names a finding or an option, of a sink with two rows. */
-  private String auditSink(String key, String... events) throws Exception {
+  private String auditSink(String sourceOptions, String key, String... events) throws Exception {
     TestCluster cluster = TestCluster.getSharedCluster();
     cluster.getTopics().createTopic(new NewTopic(topic, Map.of(0, List.of(0))));
     try (var producer = cluster.createProducer(Map.of())) {
@@ -57,7 +88,8 @@ class AmbiguousSinkTest {
     try (var auditor =
         new TestAuditor(
             directory,
-            "{connector: kafka, options: {format: debezium, %s}}".formatted(options),
+            "{connector: kafka, options: {format: debezium, %s %s}}"
+                .formatted(sourceOptions, options),
             "{sink: {gap_timeout: 1s, projection: {fields: {title: string}}}}",
             "[{view: sink, connector: memory, options: {table: %1$s}, watermark_source: {connector: kafka, options: {group: %1$s, %2$s}}}]"
                 .formatted(topic, options))) {
@@ -65,7 +97,7 @@ class AmbiguousSinkTest {
           .ignoreExceptions()
           .until(
               () -> auditor.fetchJson("status/sink/0").toString(),
-              text -> text.matches(".*(MISSING|soft_deletes|scope: retained).*"));
+              text -> text.matches(".*(MISSING|soft_deletes|send a snapshot).*"));
     }
   }
 }

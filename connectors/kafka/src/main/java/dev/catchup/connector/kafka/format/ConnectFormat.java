@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class ConnectFormat implements RecordFormat {
   private final Set<String> excludedColumns;
   private final ToastPlaceholder placeholder;
   private final boolean keepsDeletedRows;
+  private final boolean mayMarkDeletes;
   private final Omission omission;
 
   ConnectFormat(Options options, boolean hasEnvelopes) {
@@ -39,7 +41,9 @@ final class ConnectFormat implements RecordFormat {
     keys = new KeyDecoder(options, parser, values);
     excludedColumns = Set.copyOf(options.getStringList("excluded_columns"));
     placeholder = new ToastPlaceholder(options);
-    keepsDeletedRows = options.findBoolean(SOFT_DELETES_OPTION).orElse(false);
+    Optional<Boolean> softDeletes = options.findBoolean(SOFT_DELETES_OPTION);
+    keepsDeletedRows = softDeletes.orElse(false);
+    mayMarkDeletes = softDeletes.isEmpty();
     // A sink that decodes no logical type knows no default either.
     omission = values.decodesAllTypes() ? Omission.DEFAULT : Omission.NULL;
   }
@@ -53,6 +57,7 @@ final class ConnectFormat implements RecordFormat {
     this.omission = omission;
     this.keepsDeletedRows = keepsDeletedRows;
     hasEnvelopes = format.hasEnvelopes;
+    mayMarkDeletes = format.mayMarkDeletes;
     parser = format.parser;
     values = new ValueDecoder(scope);
     this.keys = keys;
@@ -75,6 +80,24 @@ final class ConnectFormat implements RecordFormat {
   @Override
   public RecordFormat withSoftDeletes() {
     return new ConnectFormat(this, values.getScope(), true, keys, omission);
+  }
+
+  @Override
+  public boolean mayMarkDeletes() {
+    return mayMarkDeletes;
+  }
+
+  @Override
+  public String findOperation(byte[] value) throws IOException {
+    try {
+      Message message = parser.parseMessage(value, omission);
+      return message
+          .payload()
+          .path(hasEnvelopes && isEnvelope(message) ? "op" : "__op")
+          .asString("");
+    } catch (UndecodableException _) {
+      return "";
+    }
   }
 
   @Override

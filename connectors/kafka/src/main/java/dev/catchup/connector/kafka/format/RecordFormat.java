@@ -59,6 +59,16 @@ public interface RecordFormat {
     return this;
   }
 
+  /** Returns whether a record may only mark its row as deleted, and no option says how. */
+  default boolean mayMarkDeletes() {
+    return false;
+  }
+
+  /** Returns Debezium's {@code op} of a record, or an empty string. */
+  default String findOperation(byte[] value) throws IOException {
+    return "";
+  }
+
   default RecordFormat withOmission(Omission omission) {
     return this;
   }

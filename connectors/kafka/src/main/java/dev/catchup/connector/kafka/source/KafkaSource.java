@@ -26,7 +26,9 @@ import dev.catchup.spi.source.RetainedLogLookup;
 import dev.catchup.spi.source.SchemalessSource;
 import dev.catchup.spi.source.ShardCommitProbe;
 import dev.catchup.spi.source.Source;
+import dev.catchup.spi.source.SourceEntry;
 import dev.catchup.spi.source.SourceReader;
+import dev.catchup.spi.source.SurplusRowLookup;
 import dev.catchup.spi.source.TableCatalog;
 import dev.catchup.spi.verify.OneOffScope;
 import dev.catchup.spi.verify.OneOffSource;
@@ -65,6 +67,7 @@ public record KafkaSource(
         CrossShardLog,
         DocumentLookup,
         AlternativeLookup,
+        SurplusRowLookup,
         RetainedLogLookup,
         KeyFormat,
         ShardCommitProbe,
@@ -83,7 +86,10 @@ public record KafkaSource(
       "the record omits a property of its JSON Schema, for which the copy holds another of its default, null and nothing;"
           + " decode_logical_types selects the default if true and null if false, and null_equals_absent permits nothing";
   private static final String SOFT_DELETE_EXPLANATION =
-      "the copy keeps a row that the topic marks as deleted; set the source's option soft_deletes to true";
+      "the copy keeps a row that the topic marks as deleted; set the source's option soft_deletes to true, or to false if it must remove such rows";
+  private static final String LATE_START_EXPLANATION =
+      "the copy has rows that topic '%s' has never named, and that topic begins with changes of older rows, as after a"
+          + " rename or without a snapshot; have Debezium send a snapshot of the table";
 
   public KafkaSource(
       KafkaSettings settings, SourceTopics topics, int shardCount, BrokerBudgets budgets) {
@@ -250,6 +256,30 @@ public record KafkaSource(
   @Override
   public RetainedLogLookup.Reader openLogReader() {
     return new RetainedLogReader(this);
+  }
+
+  @Override
+  public boolean mayMarkDeletes() {
+    return topics.mayMarkDeletes();
+  }
+
+  @Override
+  public List<SourceEntry> listEarlierMarkers(ShardId shard, long position) throws IOException {
+    Topic topic = topics.getTopic(shard);
+    try (RecordFetcher fetcher = createFetcher(topic)) {
+      return new SurplusRows(topic.format(), fetcher).listEarlierMarkers(shard.number(), position);
+    }
+  }
+
+  @Override
+  public Optional<String> explainUnwrittenKeys(ShardId shard) throws IOException {
+    Topic topic = topics.getTopic(shard);
+    try (RecordFetcher fetcher = createFetcher(topic)) {
+      return topic.format().hasSchemas()
+              && new SurplusRows(topic.format(), fetcher).beginsAfterRows(topic.name())
+          ? Optional.of(LATE_START_EXPLANATION.formatted(topic.name()))
+          : Optional.empty();
+    }
   }
 
   private RecordFetcher createFetcher(Topic topic) {

@@ -46,6 +46,10 @@ public final class SourceTopics {
     return format.hasSchemas();
   }
 
+  boolean mayMarkDeletes() {
+    return format.mayMarkDeletes();
+  }
+
   Topic getTopic(ShardId shard) throws IOException {
     String name = selection.getPartition(shard).topic();
     return topicsByTable.computeIfAbsent(
