@@ -87,9 +87,6 @@ public record KafkaSource(
           + " decode_logical_types selects the default if true and null if false, and null_equals_absent permits nothing";
   private static final String SOFT_DELETE_EXPLANATION =
       "the copy keeps a row that the topic marks as deleted; set the source's option soft_deletes to true, or to false if it must remove such rows";
-  private static final String LATE_START_EXPLANATION =
-      "the copy has rows that topic '%s' has never named, and that topic begins with changes of older rows, as after a"
-          + " rename or without a snapshot; have Debezium send a snapshot of the table";
 
   public KafkaSource(
       KafkaSettings settings, SourceTopics topics, int shardCount, BrokerBudgets budgets) {
@@ -277,7 +274,8 @@ public record KafkaSource(
     try (RecordFetcher fetcher = createFetcher(topic)) {
       return topic.format().hasSchemas()
               && new SurplusRows(topic.format(), fetcher).beginsAfterRows(topic.name())
-          ? Optional.of(LATE_START_EXPLANATION.formatted(topic.name()))
+          ? Optional.of(("the copy has rows that topic '%s' has never named, and that topic begins with changes of older rows, as after a"
+          + " rename or without a snapshot; have Debezium send a snapshot of the table").formatted(topic.name()))
           : Optional.empty();
     }
   }
