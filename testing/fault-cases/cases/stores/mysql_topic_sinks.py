@@ -1,4 +1,7 @@
 """A MySQL table as the copy of a topic."""
+import json
+from pathlib import Path
+
 from harness.mysql import ITEMS, MySqlServer, start_replica_set
 from harness.nodes import register_case
 
@@ -48,3 +51,20 @@ def check_mysql_sink_of_debezium_bits(case, encoded_value="BQ==", number=5):
     case.produce_records({key: {"schema": schema, "payload": {"id": key, "flags": value}} for key, value in ((1, "AQ=="), (2, encoded_value))})
     case.commit_offsets()
     audit_table(case, sink, {"flags": "integer"}, format="connect")
+
+
+@register_case()
+def check_mysql_sink_of_debezium_types(case):
+    """Each type of MySQL, with the values that Debezium 3.6 has sent for it, equals the column that it came from."""
+    types = {f"c{index}": entry for index, entry in enumerate(json.loads(Path(__file__).with_name("debezium_mysql_types.json").read_text("utf-8")))}
+    sink = MySqlServer(case, "copy")
+    columns = ", ".join(f"{name} {entry['column']}" for name, entry in types.items())
+    sink.execute_sql(f"CREATE DATABASE shop; CREATE TABLE shop.items (id int PRIMARY KEY, {columns})")
+    schema = {"type": "struct", "fields": [{"field": name, **entry["schema"]} for name, entry in types.items()]}
+    case.create_topic()
+    for key in (0, 1):
+        sink.execute_sql(f"INSERT INTO shop.items VALUES ({key}, {', '.join(entry['literals'][key] for entry in types.values())})")
+        case.produce_records({key: {"schema": schema, "payload": {name: entry["values"][key] for name, entry in types.items()}}})
+    case.commit_offsets()
+    audit_table(case, sink, {name: entry["field"] for name, entry in types.items()}, format="debezium")
+    case.assert_baseline()
