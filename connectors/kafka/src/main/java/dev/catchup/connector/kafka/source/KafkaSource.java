@@ -274,8 +274,10 @@ public record KafkaSource(
     try (RecordFetcher fetcher = createFetcher(topic)) {
       return topic.format().hasSchemas()
               && new SurplusRows(topic.format(), fetcher).beginsAfterRows(topic.name())
-          ? Optional.of(("the copy has rows that topic '%s' has never named, and that topic begins with changes of older rows, as after a"
-          + " rename or without a snapshot; have Debezium send a snapshot of the table").formatted(topic.name()))
+          ? Optional.of(
+              ("the copy has rows that topic '%s' has never named, and that topic begins with changes of older rows, as after a"
+                      + " rename or without a snapshot; have Debezium send a snapshot of the table")
+                  .formatted(topic.name()))
           : Optional.empty();
     }
   }
