@@ -2,13 +2,16 @@
 
 - IDs: gap-r6-3
 - Severity: C
-- Status: open
-- Test: SimulationTest.failsForALossWithoutARowThatCompactionExcuses (expected to fail)
+- Status: fixed
+- Test: CompactedLossTest, SimulationTest.confirmsALossWithoutARowDespiteCompaction
 
 Found by the simulation, in seed 90090276 at 3226b063; it also fails at adae1641. A copy lags by 48 s on a compacted log, and eight records are damaged at once while the table has room for six.
 The view-shard is `MISSING` for other keys, but no finding covers key 17 after 60 s.
 
-**Cause (from the trace).** The lost record had been verified, so compaction must not excuse it. But the key got no row. When it was first evaluated, 37 s later, the watermark had passed its next version,
-which the log no longer had and the copy had never held. A new gap at such a version is excused.
+**Wrong guess.** The record had been verified, and was first evaluated at its next version, which compaction had removed. That can happen, and such a gap was excused. But the rule for it did not fix the seed.
 
-**Possible fix (untested).** Excuse no key whose `validUntil` is below the table's verified position: the copy has held a later version of it.
+**Cause.** The copy had held the record only during an overflow, in which the table's verified position stands still. So the table did not know that, and the removed entry excused the absence.
+
+**Fix.** No key is excused whose `validUntil` is below the table's verified position. While that position is below a stored watermark, the source agent also recognizes removals itself (`LostKeys`), and asks the log about none of them.
+
+**Cost.** One more lookup per delete, only on a compacted log and during an overflow.

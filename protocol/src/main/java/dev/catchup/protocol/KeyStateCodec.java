@@ -38,6 +38,7 @@ final class KeyStateCodec {
             .setVerifiedPosition(request.verifiedPosition())
             .setKeyLimit(request.keyLimit())
             .setPassedPosition(request.passedPosition())
+            .setHasOnlyFindings(request.hasOnlyFindings())
             .setIsWatermarkExact(request.isWatermarkExact());
     if (request.maxVerifiedPosition() != Positions.MAX) {
       proto.setMaxVerifiedPosition(request.maxVerifiedPosition());
@@ -67,7 +68,8 @@ final class KeyStateCodec {
             : Positions.MAX,
         proto.hasListedPosition() ? proto.getListedPosition() : Positions.MAX,
         proto.getPassedPosition(),
-        proto.getIsWatermarkExact());
+        proto.getIsWatermarkExact(),
+        proto.getHasOnlyFindings());
   }
 
   static KeyReportProto encodeReport(KeyReport report) {

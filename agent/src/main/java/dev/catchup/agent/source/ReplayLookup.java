@@ -106,7 +106,9 @@ final class ReplayLookup implements AutoCloseable {
     ShardId shard = task.shard().getId();
     ProjectionLayout present = layout.get();
     int projection = present.projectionIds().indexOf(task.projectionId());
-    if (projection < 0 || !(sourceFinder.apply(shard) instanceof RetainedLogLookup lookup)) {
+    if (projection < 0
+        || task.shard().call(ShardState::isClosed)
+        || !(sourceFinder.apply(shard) instanceof RetainedLogLookup lookup)) {
       return false;
     }
     Optional<ReplaySearch.Read> planned = task.shard().call(_ -> task.search().planRead());

@@ -189,7 +189,7 @@ public final class AuditSession {
     long heldPosition =
         inference != null && isThisHistory ? snapshot.request().verifiedPosition() : Positions.NONE;
     LostKeys lostKeys =
-        inference != null && isThisHistory
+        isThisHistory && LostKeys.areNeeded(snapshot, context, getStoredWatermark())
             ? LostKeys.findKeys(source, policy.projection(), model, snapshot.overrides())
             : LostKeys.NONE;
     RoundTask task = createTask();
@@ -339,6 +339,9 @@ public final class AuditSession {
         inference.observeWrite(write.key(), position, write.fingerprint());
       }
     }
+    if (!snapshot.request().hasOnlyFindings()) {
+      inference.observeRemainingKeys(Positions.NONE); // The last round has omitted a new gap.
+    }
     long previous = isThisHistory ? snapshot.watermark() : Positions.BEFORE_FIRST;
     return inference.inferWatermark(
         previous,
@@ -442,7 +445,7 @@ public final class AuditSession {
     long verified = problems.isTrimmedWithoutScope() ? Positions.NONE : verifiedPosition;
     Progress progress =
         progressMeter.measureProgress(current, verified, differingCount, inference == null);
-    examineBacklog(evaluated, reporter, progress);
+    examineBacklog(current, reporter, progress);
     // Behind the history, the remaining differences may all be lag.
     boolean hasOverflow = isAtKeyLimit && source.getHistoryFloor() <= reporter.getMinThreshold();
     Overflow unnarrowed =
@@ -473,9 +476,14 @@ public final class AuditSession {
   }
 
   /** Looks for a skip among the pending entries of a copy without a watermark. */
-  private void examineBacklog(CopyModel evaluated, KeyReporter reporter, Progress progress) {
+  private void examineBacklog(OpenRound current, KeyReporter reporter, Progress progress) {
     if (inference == null || !reporter.isModelExact()) {
       return;
+    }
+    CopyModel evaluated = current.model();
+    if (current.snapshot().request().hasOnlyFindings() && differingCount == sentStates.size()) {
+      RemainingKeys keys = new RemainingKeys(source, evaluated, sentStates.keySet());
+      inference.observeRemainingKeys(keys.findVerifiedPosition(progress));
     }
     if (progress.lag().millis() >= policy.gapTimeout().toMillis()) {
       reporter.reportOldestPendingKey(progress.verifiedPosition());

@@ -26,8 +26,8 @@ record DroppedVersions(KeyEvaluator evaluator, ReplaySearch search) {
     boolean isSearched =
         evaluator.policy().isLogSearchable()
             && Math.max(key.heldPosition, 0) > key.undecodableUntil
-            && (evaluator.isHistoryCut()
-                || (!evaluator.isWatermarkStored() && looksLikeDamage(key, state)));
+            && (evaluator.isHistoryCut() || !evaluator.isWatermarkStored())
+            && looksLikeDamage(key, state);
     if (!isSearched) {
       return marked;
     }
@@ -65,11 +65,11 @@ record DroppedVersions(KeyEvaluator evaluator, ReplaySearch search) {
             && (key.heldPosition < 0 || state.hasTrait(Trait.UNKNOWN_VERSION));
   }
 
-  /** A record that the copy has never held is only late. */
+  /** An insert that is in flight must cost no read. */
   private boolean looksLikeDamage(Deviation key, KeyState state) {
     return !state.isAbsent()
         || state.hasTrait(Trait.REMOVED)
-        || key.validUntil < evaluator.heldPosition();
+        || (evaluator.isHistoryCut() && key.validUntil == Positions.NONE);
   }
 
   /** An applier may store the position of a whole batch. Under a claim, a replay is a gap too. */

@@ -365,7 +365,10 @@ final class KeyReporter {
     KeyState state =
         droppedVersions.reviseState(
             key,
-            model.getCountOffsets().addTraitsTo(evaluator.evaluateKey(key, wasRemoved), key),
+            model
+                .getCountOffsets()
+                .addTraitsTo(
+                    evaluator.evaluateKey(key, wasRemoved && !evaluator.isWatermarkStored()), key),
             isKnown);
     if (state.type() == KeyState.Type.INCORRECT
         && state.isAbsent()
@@ -375,7 +378,10 @@ final class KeyReporter {
           KeyState.Trait.SUPERSEDED_DELETE.getMaskIf(true)
               | KeyState.Trait.LOG_REMOVED.getMaskIf(true));
     }
-    return state.type() == KeyState.Type.INCORRECT && evaluator.mayBeCompacted(key, state)
+    boolean isLost = wasRemoved && evaluator.isWatermarkStored() && state.isAbsent();
+    return state.type() == KeyState.Type.INCORRECT
+            && !isLost
+            && evaluator.mayBeCompacted(key, state)
         ? state.addTraits(
             logChecks.findTraitMask(key, state.position(), isKnown)
                 | KeyState.Trait.SUPERSEDED_DELETE.getMaskIf(

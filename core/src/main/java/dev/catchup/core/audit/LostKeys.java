@@ -5,24 +5,37 @@ import static dev.catchup.core.digest.Fingerprints.ABSENT;
 import dev.catchup.core.audit.KeyReporter.SentState;
 import dev.catchup.core.digest.StoredRecord;
 import dev.catchup.core.gap.GapLimits;
+import dev.catchup.core.round.CopyMessage.Snapshot;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
+import dev.catchup.spi.Positions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that a copy without a watermark has removed in one round, although the source has not
- * deleted the version that it held. Its gap table cannot tell these from deletes, and has no row
- * for all of them.
+ * The keys that a copy has removed in one round, although the source has not deleted the version
+ * that it held. Its gap table cannot tell these from deletes, and has no row for all of them.
  */
 record LostKeys(List<KeyId> keys) {
   static final LostKeys NONE = new LostKeys(List.of());
 
   /** Bounds the search among the pending versions of a hot key. */
   private static final int MAX_VERSION_COUNT = 1024;
+
+  /**
+   * Under a stored watermark, only compaction could excuse such a loss, and only while an overflow
+   * keeps the table from verifying what the copy holds.
+   *
+   * @param storedWatermark of the last round; NONE for a copy without one
+   */
+  static boolean areNeeded(Snapshot snapshot, RoundContext context, long storedWatermark) {
+    return storedWatermark == Positions.NONE
+        || (context.compactionAge() != null
+            && snapshot.request().verifiedPosition() < storedWatermark);
+  }
 
   /**
    * Finds them. A record that came and went within the round is in {@code writes} twice.

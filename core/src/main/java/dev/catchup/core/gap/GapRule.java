@@ -97,7 +97,8 @@ record GapRule(
         boolean isNew = gap == null || hasMovedForward(gap, state, facts);
         boolean mayBeCompacted =
             (gap == null || isNew || gap.stage() == Stage.PROVISIONAL)
-                && !wasVerified(state, facts);
+                && !wasVerified(state, facts)
+                && !hasMovedBack(state, facts);
         if (mayBeCompacted && state.hasTrait(LOG_REMOVED)) {
           yield null;
         }
@@ -444,6 +445,13 @@ record GapRule(
   /** A record whose rows are unreadable only looks like the version that a delete wrote. */
   private static boolean mayBeReplay(KeyState state, KeyFacts facts) {
     return wasVerified(state, facts) && state.hasTrait(OLDER_VERSION) && !facts.wasUnreadable();
+  }
+
+  /** Returns whether the copy has held a later version, whichever one is due by now. */
+  private static boolean hasMovedBack(KeyState state, KeyFacts facts) {
+    return state.validUntil() != Positions.NONE
+        && state.validUntil() < facts.verifiedPosition()
+        && !state.hasTrait(ASSUMED);
   }
 
   private static boolean wasVerified(KeyState state, KeyFacts facts) {

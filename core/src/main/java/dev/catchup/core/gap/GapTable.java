@@ -61,6 +61,7 @@ public final class GapTable {
   private @Nullable TableBackup offeredBackup;
 
   private boolean needsSecondRead;
+  private boolean hasOnlyFindings;
 
   private long changeCount;
 
@@ -204,7 +205,8 @@ public final class GapTable {
         recordFinder.apply(overflow.getSample().listKeys()),
         names.listKeysToRequest(),
         Math.max(coverage.verifiedPosition(), matchedFloor),
-        getKeyLimit());
+        getKeyLimit(),
+        hasOnlyFindings);
   }
 
   /**
@@ -275,6 +277,7 @@ public final class GapTable {
     TableScan scan = new TableScan(rule, read, coverage);
     rows.addRowsTo(scan);
     needsSecondRead = scan.needsSecondRead();
+    hasOnlyFindings = scan.hasOnlyFindings();
     matchedFloor = scan.findMatchedFloor(evaluation, coverage);
     return scan.createResult(
         new Round(id, ++roundNumber),

@@ -160,6 +160,11 @@ final class TableScan {
         : Positions.NONE;
   }
 
+  /** See {@link dev.catchup.core.round.TableRequest#hasOnlyFindings}. */
+  boolean hasOnlyFindings() {
+    return hasDamage && !hasKeyWithoutGroup && !hasChangedRecord && !rule.isUnmatched();
+  }
+
   boolean needsSecondRead() {
     return needsSecondRead;
   }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * read for a much older entry. So the watermark is the highest of these positions:
  *
  * <ol>
- *   <li>the newest version that the copy wrote, but at most the verified position;
+ *   <li>the newest version that the copy wrote, but at most the verified position of the keys
+ *       outside findings;
  *   <li>the end of the earliest range of the log that the recent writes fit ({@link WriteAligner});
  *   <li>where successive batches of writes follow the order of the log ({@link WriteOrderTracker}).
  * </ol>
@@ -46,6 +47,7 @@ public final class WatermarkInference {
   private final StoredVersionSearch storedVersions;
   private List<Write> storedWrites = List.of();
   private long lastVerifiedPosition = Positions.NONE;
+  private long remainingPosition = Positions.NONE;
   private final Deque<Long> recentApplierPositions = new ArrayDeque<>();
   private int idleRoundCount;
   private long writeCount;
@@ -79,6 +81,11 @@ public final class WatermarkInference {
   /** Like {@link #observeWrite}, for a write over damage: it does not locate the applier. */
   public void observeRepair(KeyId key, long storedPosition, long fingerprint) {
     roundWrites.add(new Write(key, storedPosition, fingerprint, true));
+  }
+
+  /** States that the last round found each key outside the findings correct through a position. */
+  public void observeRemainingKeys(long verifiedPosition) {
+    remainingPosition = verifiedPosition;
   }
 
   /**
@@ -115,7 +122,9 @@ public final class WatermarkInference {
       long previousWatermark, long verifiedPosition, @Nullable RemovalLookup lookup) {
     long floor = source.getHistoryFloor();
     long watermark = previousWatermark;
-    if (watermark < floor && verifiedPosition >= floor) {
+    long matchedPosition = Math.max(verifiedPosition, remainingPosition);
+    remainingPosition = Positions.NONE;
+    if (watermark < floor && matchedPosition >= floor) {
       watermark = floor;
       applierPosition = floor;
       recentApplierPositions.clear();
@@ -147,7 +156,7 @@ public final class WatermarkInference {
         Math.max(
             aligner.advancePosition(applierPosition, lookup), orderTracker.findPassedPosition());
     return Math.max(
-        Math.max(watermark, applierPosition), Math.min(newestWrittenPosition, verifiedPosition));
+        Math.max(watermark, applierPosition), Math.min(newestWrittenPosition, matchedPosition));
   }
 
   private void accountForWrite(Write write, @Nullable SourceVersion version) {

@@ -20,6 +20,7 @@ import java.util.List;
  * @param passedPosition the last one that a stored watermark certainly covers; without one, a head
  *     that was read before the read of the copy began
  * @param isWatermarkExact the table has no key, and the copy has applied no later entry
+ * @param hasOnlyFindings the last round left some keys in the table, all in findings and unchanged
  */
 public record TableRequest(
     List<StoredRecord> records,
@@ -31,7 +32,8 @@ public record TableRequest(
     long maxVerifiedPosition,
     long listedPosition,
     long passedPosition,
-    boolean isWatermarkExact) {
+    boolean isWatermarkExact,
+    boolean hasOnlyFindings) {
   /** Bounds {@code records}, and the other states of a reply. The rest follows in later rounds. */
   public static final int MAX_KEY_COUNT = 1 << 18;
 
@@ -42,6 +44,17 @@ public record TableRequest(
       List<KeyId> unnamedKeys,
       long verifiedPosition,
       long keyLimit) {
+    this(records, removedKeys, sampledRecords, unnamedKeys, verifiedPosition, keyLimit, false);
+  }
+
+  public TableRequest(
+      List<StoredRecord> records,
+      List<KeyId> removedKeys,
+      List<StoredRecord> sampledRecords,
+      List<KeyId> unnamedKeys,
+      long verifiedPosition,
+      long keyLimit,
+      boolean hasOnlyFindings) {
     this(
         records,
         removedKeys,
@@ -52,7 +65,8 @@ public record TableRequest(
         Positions.MAX,
         Positions.MAX,
         Positions.NONE,
-        false);
+        false,
+        hasOnlyFindings);
   }
 
   /** Sets the positions that the copy's session knows, and its gap table does not. */
@@ -71,7 +85,8 @@ public record TableRequest(
         newMaxVerifiedPosition,
         newListedPosition,
         newPassedPosition,
-        isExact);
+        isExact,
+        hasOnlyFindings);
   }
 
   /** Returns the request of a new table. */

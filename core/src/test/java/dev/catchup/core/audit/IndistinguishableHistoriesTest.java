@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.GapKind;
+import dev.catchup.core.report.GapStatus;
 import dev.catchup.spi.Positions;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,20 @@ class IndistinguishableHistoriesTest {
     fixture.putRecord(5, Positions.NONE, -1);
 
     assertThat(listConfirmed(fixture.runRounds(60))).hasSize(1);
+  }
+
+  @Test
+  void callsDamageBehindTheSnapshotUndecidableUntilTheWatermarkReachesIt() {
+    AuditFixture fixture = createSnapshot();
+    fixture.copy.setWatermark(900);
+    fixture.putRecord(5, Positions.NONE, -1);
+    assertThat(fixture.runRounds(60).gaps().groups())
+        .extracting(GapGroup::status)
+        .containsExactly(GapStatus.UNDECIDABLE);
+
+    fixture.copy.setWatermark(1_000);
+
+    assertThat(listConfirmed(fixture.runRounds(50))).hasSize(1);
   }
 
   /** The view names another table, or a wrong field. */

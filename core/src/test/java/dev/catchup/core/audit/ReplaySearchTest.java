@@ -146,6 +146,10 @@ class ReplaySearchTest {
     fixture.putRecord(5, 205, 4711);
     fixture.commitEntry(fixture.head + 1, 900, 1);
     fixture.commitEntry(fixture.head + 1, 6, 1);
+    for (int key = 1_000; key < 1_100; key++) {
+      fixture.commitEntry(fixture.head + 1, key, key);
+      fixture.putRecord(key, fixture.head, key);
+    }
 
     assertThat(listConfirmed(fixture.runRounds(60))).hasSize(1);
     assertThat(fixture.readPageCount).isZero();

@@ -94,11 +94,10 @@ class SimulationTest {
     Simulation.runSeed(90036212, null);
   }
 
-  /** Expected to fail (gap-r6-3): the table had no room for the key before its next version. */
+  /** The copy held the record only while the table overflowed, and compaction removed its entry. */
   @Test
-  void failsForALossWithoutARowThatCompactionExcuses() {
-    assertThatThrownBy(() -> Simulation.runSeed(90090276, null))
-        .hasMessageContaining("P2_GAP_IS_REPORTED_IN_TIME: key=17, validUntil=17,");
+  void confirmsALossWithoutARowDespiteCompaction() {
+    Simulation.runSeed(90090276, null);
   }
 
   @Test
