@@ -40,6 +40,14 @@ class IndexLookupTest extends PipelineTestBase {
         "USING gin (body)",
         "USING gin (body jsonb_path_ops)",
         "USING gin (tags)",
+        "USING gin (name gin_trgm_ops)",
+        "USING spgist (name)",
+        "USING gist (int4range(id, id + 5))",
+        "USING gist (to_tsvector('english', name))",
+        "(email)",
+        "(email text_ops)",
+        "(code)",
+        "(state)",
         "USING gin (to_tsvector('english', name))"
       })
   void findsRowThatIndexLacks(String definition) throws Exception {
@@ -54,7 +62,7 @@ class IndexLookupTest extends PipelineTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"(fold(name))", "(id) WHERE fold(name) = ''", "USING spgist (name)"})
+  @ValueSource(strings = {"(fold(name))", "(id) WHERE fold(name) = ''", "USING brin (name)"})
   void namesIndexThatItNeverChecks(String definition) throws Exception {
     copy.executeSql("CREATE FUNCTION fold(text) RETURNS text IMMUTABLE RETURN lower($1)");
     createIndex(definition);
@@ -78,8 +86,10 @@ class IndexLookupTest extends PipelineTestBase {
 
   private static void createIndex(String definition) throws SQLException {
     copy.executeSql(
+        "CREATE EXTENSION IF NOT EXISTS citext; CREATE EXTENSION IF NOT EXISTS pg_trgm",
         "CREATE TYPE state AS ENUM ('open', 'closed')",
-        "CREATE TABLE indexed (id int, name varchar, state state, body jsonb, tags text[])",
+        "CREATE TABLE indexed (id int, name varchar, state state, body jsonb, tags text[],"
+            + " email citext GENERATED ALWAYS AS (name) STORED, code char(30) GENERATED ALWAYS AS (name) STORED)",
         "CREATE INDEX i ON indexed " + definition,
         """
         INSERT INTO indexed VALUES (0, NULL, NULL, NULL, NULL), (1, '', 'open', '{}', '{}'),

@@ -19,10 +19,9 @@ record IndexDefinition(
     long heapOid, String heapName, String planName, String predicate, List<KeyPart> keyParts) {
   /** {@code probe} formats the operand with which {@code operator} finds a value. */
   record KeyPart(String expression, String operator, String probe) {
-    static KeyPart createPart(String expression, boolean isInverted, String operatorClass) {
-      return isInverted && operatorClass.equals("tsvector_ops")
-          ? new KeyPart(expression, "@@", ALL_LEXEMES)
-          : new KeyPart(expression, isInverted ? "@>" : "=", "%s");
+    /** Only a tsvector is not found by a value of its own type. */
+    KeyPart(String expression, String operator) {
+      this(expression, operator, operator.endsWith(".@@)") ? ALL_LEXEMES : "%s");
     }
   }
 
@@ -32,19 +31,31 @@ record IndexDefinition(
   private static final String ALL_LEXEMES =
       "(SELECT string_agg(array_to_tsvector(ARRAY[lexeme])::text, '&')::tsquery FROM unnest(%s))";
 
+  /**
+   * Each key part has the type, collation and operator of its operator class. An exact type keeps
+   * another role's operator of the same name from being chosen.
+   */
   private static final String QUERY =
       """
       SELECT indrelid, indrelid::regclass, quote_ident(relname),
         coalesce(pg_get_expr(indpred, indrelid), 'true'),
         format('(%s)', pg_get_indexdef(indexrelid, part + 1, false))
+          || CASE typtype WHEN 'p' THEN '' ELSE '::' || format_type(opcintype, -1) END
           || coalesce(' COLLATE ' || nullif(indcollation[part], 0)::regcollation, ''),
-        opcname
-      FROM pg_index JOIN pg_class c ON c.oid = indexrelid,
-        generate_series(0, indnkeyatts - 1) part, pg_opclass o
+        (SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)
+          FROM pg_amop JOIN pg_operator operator ON operator.oid = amopopr
+          WHERE amopfamily = opcfamily AND amoplefttype = opcintype
+            AND (oprname IN ('=', '@>') AND amoprighttype = opcintype
+              OR oprname = '@@' AND amoprighttype = 'tsquery'::regtype)
+          ORDER BY oprname <> '=' LIMIT 1)
+      FROM pg_index JOIN pg_class c ON c.oid = indexrelid, generate_series(0, indnkeyatts - 1) part,
+        pg_opclass o JOIN pg_type t ON t.oid = opcintype
       WHERE indexrelid = ?::oid AND o.oid = indclass[part] ORDER BY part
       """;
 
-  /** Returns empty if {@code index} has been dropped. */
+  /**
+   * Returns empty if {@code index} has been dropped. Omits the parts from one without an operator.
+   */
   static Optional<IndexDefinition> readDefinition(Connection connection, IndexLookups.Index index)
       throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(QUERY)) {
@@ -61,9 +72,9 @@ record IndexDefinition(
               result.getString(3),
               result.getString(4),
               parts);
-      do {
-        parts.add(KeyPart.createPart(result.getString(5), index.isInverted(), result.getString(6)));
-      } while (result.next());
+      for (boolean hasRow = true; hasRow && result.getString(6) != null; hasRow = result.next()) {
+        parts.add(new KeyPart(result.getString(5), result.getString(6)));
+      }
       return Optional.of(definition);
     }
   }

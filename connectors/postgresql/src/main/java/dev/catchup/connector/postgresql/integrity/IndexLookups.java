@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  */
 record IndexLookups(Connection connection, List<String> tableNames, boolean skipsBtrees)
     implements IndexRotation.Store<IndexLookups.Index> {
-  /** An index of an audited table, or of one of its partitions. {@code isInverted} means GIN. */
-  record Index(IndexRotation.IndexId id, long oid, boolean isInverted, boolean supportsLookups)
+  /** An index of an audited table, or of one of its partitions. */
+  record Index(IndexRotation.IndexId id, long oid, boolean hasSlowLookups, boolean supportsLookups)
       implements IndexRotation.Index {
     @Override
     public String describeDamage() {
@@ -35,33 +35,29 @@ record IndexLookups(Connection connection, List<String> tableNames, boolean skip
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexLookups.class);
   private static final int SLICE_PAGE_COUNT = 32;
 
-  /** A lookup in a GIN index reads a list of rows for each element of the value. */
-  private static final int INVERTED_SLICE_PAGE_COUNT = 4;
+  /** A lookup in a GIN or GiST index reads far more than one path to a leaf. */
+  private static final int SLOW_SLICE_PAGE_COUNT = 4;
 
   /**
    * Built-in objects have no row in pg_depend. Any other function would run the table owner's code
-   * with this role's rights. An extension's type, such as citext, has another equality than the
-   * lookup's operator.
+   * with this role's rights, whereas only a superuser creates an operator class. Those that
+   * extensions have for GiST may be inexact.
    */
   private static final String INDEX_QUERY =
       """
       WITH RECURSIVE member(name, oid) AS (
           SELECT name, to_regclass(name)::oid FROM unnest(?::text[]) name
           UNION SELECT name, inhrelid FROM pg_inherits JOIN member ON inhparent = member.oid)
-      SELECT name, indexrelid::regclass, indexrelid, amname = 'gin',
-        amname IN ('btree', 'hash', 'gin') AND has_table_privilege(indrelid, 'SELECT')
+      SELECT name, indexrelid::regclass, indexrelid, amname NOT IN ('btree', 'hash'),
+        amname IN ('btree', 'hash', 'gin', 'gist', 'spgist')
+        AND has_table_privilege(indrelid, 'SELECT')
         AND NOT EXISTS (
           SELECT FROM pg_depend
           WHERE classid = 'pg_class'::regclass AND objid = indexrelid
-            AND (refclassid = ANY ('{pg_proc, pg_operator, pg_opclass}'::regclass[])
+            AND (refclassid = ANY ('{pg_proc, pg_operator}'::regclass[])
+              OR refclassid = 'pg_opclass'::regclass AND amname IN ('gist', 'spgist')
               OR refclassid = 'pg_type'::regclass AND NOT EXISTS (
                 SELECT FROM pg_type WHERE typtype = 'e' AND refobjid IN (oid, typarray))))
-        AND NOT EXISTS (
-          SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-            JOIN pg_type base ON base.oid IN (t.oid, t.typbasetype)
-          WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
-            AND base.typnamespace <> 'pg_catalog'::regnamespace AND base.typtype <> 'e'
-            AND (base.typtype <> 'd' OR base.oid <> t.oid))
       FROM member JOIN pg_index ON indrelid = member.oid JOIN pg_class c ON c.oid = indexrelid
         JOIN pg_am ON pg_am.oid = relam
       WHERE relkind = 'i' AND indisvalid AND NOT (? AND amname = 'btree')
@@ -114,9 +110,9 @@ record IndexLookups(Connection connection, List<String> tableNames, boolean skip
   }
 
   private Optional<IndexRotation.Slice> runLookups(Index index, long startPage) {
-    long endPage = startPage + (index.isInverted() ? INVERTED_SLICE_PAGE_COUNT : SLICE_PAGE_COUNT);
+    long endPage = startPage + (index.hasSlowLookups() ? SLOW_SLICE_PAGE_COUNT : SLICE_PAGE_COUNT);
     try (Statement statement = connection.createStatement()) {
-      statement.execute(SETTINGS + "SET LOCAL enable_bitmapscan = " + index.isInverted());
+      statement.execute(SETTINGS + "SET LOCAL enable_bitmapscan = " + index.hasSlowLookups());
       IndexDefinition definition = IndexDefinition.readDefinition(connection, index).orElse(null);
       if (definition == null) {
         return Optional.empty();

@@ -56,7 +56,11 @@ public final class IndexRotation<I extends IndexRotation.Index> {
    */
   public record Slice(boolean hasMiss, String next) {}
 
+  /** A slice that times out costs the server its whole timeout, so it is repeated ever later. */
+  private record Retry(long passNumber, int delayPassCount) {}
+
   private static final int SLICES_PER_PASS = 4;
+  private static final int MAX_RETRY_PASS_COUNT = 64;
   private static final int MAX_NAMED_INDEX_COUNT = 3;
 
   /** In the order of their next turns. */
@@ -68,6 +72,8 @@ public final class IndexRotation<I extends IndexRotation.Index> {
   /** Those that support no lookup, or whose last one has failed. */
   private final Set<IndexId> uncheckedIndexes = new HashSet<>();
 
+  private final Map<IndexId, Retry> retriesByIndex = new HashMap<>();
+  private long passNumber;
   private Set<String> listedTables = Set.of();
   private int turnsUntilListing;
   private volatile String progress = "";
@@ -121,6 +127,7 @@ public final class IndexRotation<I extends IndexRotation.Index> {
   }
 
   public void runPass(Store<I> store) throws IOException {
+    passNumber++;
     try {
       if (turnsUntilListing <= 0 || hasDamage() || !store.listTableNames().equals(listedTables)) {
         updateIndexes(store);
@@ -156,7 +163,8 @@ public final class IndexRotation<I extends IndexRotation.Index> {
                         || (entry.getValue().isEmpty()
                             && !damageByIndex.containsKey(entry.getKey()))));
     damageByIndex.keySet().retainAll(startsByIndex.keySet());
-    turnsUntilListing = supportedIndexes.size();
+    retriesByIndex.keySet().retainAll(supportedIndexes.keySet());
+    turnsUntilListing = supportedIndexes.size() - retriesByIndex.size();
   }
 
   private void runTurns(Store<I> store) throws IOException {
@@ -167,6 +175,12 @@ public final class IndexRotation<I extends IndexRotation.Index> {
       }
     }
     Set<IndexId> finished = new HashSet<>(damageByIndex.keySet());
+    retriesByIndex.forEach(
+        (id, retry) -> {
+          if (retry.passNumber() > passNumber) {
+            finished.add(id);
+          }
+        });
     for (int turn = 0; turn < SLICES_PER_PASS; turn++) {
       Optional<I> index =
           startsByIndex.keySet().stream()
@@ -193,9 +207,14 @@ public final class IndexRotation<I extends IndexRotation.Index> {
       if (uncheckedIndexes.add(id)) {
         turnsUntilListing = 0; // It may have been dropped or rebuilt.
       }
+      Retry previous = retriesByIndex.get(id);
+      int delay =
+          previous == null ? 1 : Math.min(2 * previous.delayPassCount(), MAX_RETRY_PASS_COUNT);
+      retriesByIndex.put(id, new Retry(passNumber + delay, delay));
       return false;
     }
     uncheckedIndexes.remove(id);
+    retriesByIndex.remove(id);
     startsByIndex.put(id, slice.next());
     if (slice.hasMiss()) {
       damageByIndex.put(id, index.describeDamage());
