@@ -37,10 +37,10 @@ public final class UnreadKeys {
   private static final long SEARCH_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
 
   private final Set<KeyId> sample = new HashSet<>();
+  private final Set<KeyId> checkedKeys = new HashSet<>();
   private final Map<KeyId, ByteString> bytesByKey = new HashMap<>();
   private Phase phase = Phase.NONE;
   private long searchNanos;
-  private int sampledKeyCount;
   private boolean hasLookups;
   private boolean hasKey = true;
 
@@ -93,24 +93,25 @@ public final class UnreadKeys {
   Evaluation delayGaps(Evaluation evaluation, GapTable table, long nowNanos) {
     if (phase == Phase.SENDING) {
       phase = Phase.NONE;
+      checkedKeys.addAll(sample);
       sample.clear();
       bytesByKey.clear();
-      return evaluation;
     }
     List<KeyState> states = evaluation.keys().states();
     if (states.isEmpty() || !hasLookups || !hasKey) {
       return evaluation;
     }
     if (phase == Phase.NONE) {
-      sampledKeyCount = table.isEmpty() ? 0 : sampledKeyCount;
+      if (table.isEmpty()) {
+        checkedKeys.clear();
+      }
       states.stream()
           .filter(state -> isUnread(state) && !table.hasGap(state.getKey(), false))
-          .limit(MAX_KEY_COUNT - sampledKeyCount)
+          .limit(MAX_KEY_COUNT - checkedKeys.size())
           .forEach(state -> sample.add(state.getKey()));
       if (sample.isEmpty()) {
         return evaluation;
       }
-      sampledKeyCount += sample.size();
       phase = Phase.SEARCHING;
       searchNanos = nowNanos;
     }
@@ -126,10 +127,11 @@ public final class UnreadKeys {
         || (hasUnscaledKey && state.type() == KeyState.Type.INCORRECT && state.isAbsent());
   }
 
-  private static boolean isUnread(KeyState state) {
+  private boolean isUnread(KeyState state) {
     return state.type() == KeyState.Type.INCORRECT
         && state.kind() == GapKind.UNEXPECTED
         && state.hasTrait(KeyState.Trait.UNWRITTEN)
-        && state.join() == null;
+        && state.join() == null
+        && !checkedKeys.contains(state.getKey());
   }
 }
