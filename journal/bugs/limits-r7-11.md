@@ -16,4 +16,8 @@ Found by a model-run test of 04327ffc.
 
 **Not fixed; the cause above is the smaller part.** In a model-run repeat, the agent had read 62% after 60 s. Of 12 stack samples, 10 were in the socket's read and 2 in the spool.
 So the WAL sender, which sends each row by itself, probably sets the pace, and dropping rows before the spool would not reach 60 s.
-The server would have to omit them: a slot that prefers a publication of the audited tables alone, where one exists. That was not built.
+
+**The limit is the server's.** In one model-run measurement, `pg_recvlogical` read a backfill of 5M rows into `/dev/null` in 38 s under `FOR ALL TABLES`, and in 4 s under a publication of the other table alone.
+So no client reaches the case's head in 60 s on that machine, and the case has no narrower publication with all four operations. The agent may not create one.
+
+Named tables already take the narrowest publication, and the manual now gives that remedy. A wildcard prefers one that will have later tables too; that was not changed.

@@ -1,7 +1,11 @@
 package dev.catchup.connector.postgresql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** Audits columns whose values each server computes, or that are no plain numbers. */
 class ComputedColumnVerdictTest extends TableShapeTestBase {
@@ -35,6 +39,22 @@ class ComputedColumnVerdictTest extends TableShapeTestBase {
     copy.executeSql("UPDATE t SET g = 0 WHERE id = 11");
 
     cluster.waitForFindings(VIEW, "corrupt:11");
+  }
+
+  @Test
+  @ExpectedToFail(value = "remainder-r8-11", withExceptions = AssertionError.class)
+  void comparesPlainColumnWithUnpublishedGeneratedOne() throws Exception {
+    primary.executeSql("ALTER TABLE t ADD COLUMN g int GENERATED ALWAYS AS (id * 2) STORED");
+    copy.executeSql(INSERT_ROWS, "ALTER TABLE t ADD COLUMN g int", "UPDATE t SET g = id * 2");
+    startCluster("inferred", "");
+
+    JsonNode verdict =
+        cluster.waitForVerdict(
+            VIEW,
+            each ->
+                each.path("status").asString().equals("CAUGHT_UP")
+                    || each.path("reason_detail").asString("").contains("the column 'g'"));
+    assertThat(verdict.path("status").asString()).isEqualTo("CAUGHT_UP");
   }
 
   @Test

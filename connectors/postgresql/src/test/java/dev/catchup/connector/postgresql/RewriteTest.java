@@ -106,7 +106,7 @@ class RewriteTest extends PipelineTestBase {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"VACUUM FULL t | true", "ALTER TABLE t ALTER a TYPE text USING upper(a) | false"})
+      value = {"VACUUM FULL t | true", "ALTER TABLE t ALTER a TYPE text USING lower(a) | false"})
   void statesHeadsDuringVerificationUnlessValuesWereConverted(String command, boolean statesHeads)
       throws Exception {
     assertHeadsDuringVerification(command, statesHeads);
@@ -135,14 +135,17 @@ class RewriteTest extends PipelineTestBase {
       sink.readToHead(reader, 0);
 
       primary.executeSql(command);
+      long head = readHead();
       // The budget lets each such read verify only a part.
-      boolean hasUnhealthyHead = false;
-      for (int read = 0; read < 5; read++) {
-        sink.readEntries(reader, Duration.ofMillis(100));
-        hasUnhealthyHead |= hasScrubProblem(sink.getShard(0));
-      }
+      await()
+          .pollInSameThread()
+          .until(
+              () -> {
+                sink.readEntries(reader, Duration.ofMillis(100));
+                return sink.getShard(0).head >= head;
+              });
 
-      assertThat(hasUnhealthyHead).isEqualTo(statesHeads);
+      assertThat(hasScrubProblem(sink.getShard(0))).isEqualTo(statesHeads);
       if (statesHeads) {
         sink.readUntil(reader, () -> !hasScrubProblem(sink.getShard(0)));
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.catchup.connector.contract.MapOptions;
+import dev.catchup.connector.contract.source.SourceRecorder;
 import dev.catchup.connector.postgresql.copy.PostgresCopy;
 import dev.catchup.connector.postgresql.feed.RowListener;
 import dev.catchup.connector.postgresql.follow.TableFollower;
@@ -18,7 +19,9 @@ import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
 import dev.catchup.spi.ViewDefinition;
+import dev.catchup.spi.source.SourceReader;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -40,6 +43,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that the connector does no harm to the servers that it reads. */
 class ServerSafetyTest {
@@ -163,6 +167,39 @@ class ServerSafetyTest {
       primary.executeUnpublished("DELETE FROM t WHERE id = 54321");
       runScrubPass(follower, listener);
       assertThatThrownBy(follower::readStatus).isInstanceOf(SnapshotRequiredException.class);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "K59", withExceptions = AssertionError.class)
+  void keepsToastValuesOutOfSharedBuffers() throws Exception {
+    primary.executeSql(
+        "ALTER TABLE t ADD large text STORAGE EXTERNAL",
+        "INSERT INTO t (id, large) SELECT i, repeat('x', 100000) FROM generate_series(1, 100) i",
+        "CHECKPOINT",
+        "SELECT pg_buffercache_evict_all()");
+
+    try (RecordingRowListener listener = new RecordingRowListener()) {
+      listener.scanTable(primary);
+    }
+
+    // A ring buffer has 32 pages.
+    assertThat(
+            primary.queryLong(
+                "SELECT count(*) FROM pg_buffercache, pg_class"
+                    + " WHERE relname = 't' AND pg_buffercache.relfilenode = pg_relation_filenode(reltoastrelid)"))
+        .isLessThan(300);
+  }
+
+  @Test
+  @ExpectedToFail(value = "L36", withExceptions = IOException.class)
+  void readsSourceWithoutReplicationAttribute() throws Exception {
+    primary.executeSql("CREATE ROLE plain LOGIN IN ROLE pg_read_all_data");
+    PostgresSource source =
+        TestSources.configureSource(primary.getUrl().replace("user=postgres", "user=plain"));
+
+    try (SourceReader reader = source.openReader("reader", TestSources.listShards(0), Map.of())) {
+      new SourceRecorder().readEntries(reader, Duration.ofSeconds(30));
     }
   }
 
