@@ -3,7 +3,7 @@
 - IDs: unlogged-insert-1
 - Severity: B
 - Status: fixed
-- Test: UnreadKeyTest
+- Test: UnreadKeyTest, UnreadKeysTest
 
 Found by a model-run test of the [lookup before a finding](../source-verification.md). A round names a record by the hash of its key, and the source agent has never read this key, so it cannot look it up.
 On MySQL, the update time of a table without logged writes usually starts the re-read first ([L18](L18.md)).
@@ -17,6 +17,6 @@ session. The source agent looks them up like any other gap's. The delay is the t
 | A re-read of the source before each such finding | Not built. It takes minutes at the read budget |
 | A scan of the copy's keys | Chosen. The finding needs that scan anyway, for its name |
 
-**Cost.** A true finding of this kind waits for the scan and about two more rounds, and at most 15 s for the scan. Its session starts again once.
+**Cost.** A true finding of this kind waits for the scan and about two more rounds, and at most 15 s for the scan. Its session starts again once. In one run with ten rows and rounds of 200 ms, the finding took 0.75 s.
 
 **Limits,** as for every lookup that is not possible in time: a scan of over 15 s, a shorter `gap_timeout`, and further keys after the first 32 while the view-shard still has a gap. Joined views, keyless tables and copies whose records do not name their shards are not covered.
