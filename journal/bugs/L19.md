@@ -32,14 +32,17 @@ indexes even then, which a test of the scrub's query count refused.
 - The position in each index, and each miss, outlast the reader and the agent (`ResumableScrub`, in a checkpoint of its own). A miss is on disk within about 6 s.
 - PostgreSQL's expression and partial indexes are looked up if `pg_depend` shows that they use only built-in functions and types, or enums. The lookup has the `search_path` `pg_catalog`, so it runs no code of the table's owner.
   It has the index's collation too; an index with another one than its column was skipped before.
-- A GIN index of an array, `jsonb` or `tsvector` must find each row by its own value, in slices of 4 pages. Hash and GIN indexes are also looked up when `amcheck` covers the B-trees, which had turned the lookups off.
+- A GIN index of an array, `jsonb` or `tsvector` must find each row by its own value, for one page in each pass. Hash and GIN indexes are also looked up when `amcheck` covers the B-trees, which had turned the lookups off.
 - Each key part is compared in the type and with the operator of its operator class, which only a superuser can create. That adds `citext`, `pg_trgm`, and the built-in classes of GiST and SP-GiST that can find a value by itself.
 - A failed slice is repeated after 1, 2, 4 and up to 64 passes, since a timeout costs the server a second each time.
-- `unchecked_detail` names the indexes that support no lookup, or whose last one failed. The cost of the new lookups on a large table was not measured.
+- `unchecked_detail` names the indexes that support no lookup, or whose last one failed.
+
+With 300,000 rows on a busy machine, by the client and in one run each, a pass of four slices took 0.1 s through an expression index. Four pages took 0.05 s through a GIN index of `jsonb` or `tsvector`, 0.4 s with 27 frequent
+tags and 1 s with trigrams. The first version read 16 pages in each pass, and timed out on the trigrams; hence the single page.
 
 **What remains.**
 
-- One damaged entry among 2M rows with two indexes is reached within about 490 passes, or 5 hours; a GIN index takes eight times as long. Damage to many entries is found sooner.
+- One damaged entry among 2M rows with two indexes is reached within about 490 passes, or 5 hours; a GIN or GiST index takes a week or more. Damage to many entries is found sooner.
 - Never checked, and named in the verdict: indexes on the functions of a user or an extension, BRIN, an extension's GiST, geometric types, partitions without a `SELECT` of their own, and MySQL's functional, full-text and spatial indexes.
 - On PostgreSQL, a value with more rows than its share of 20,000 fetches for the slice. A slice that takes over 1 s there, or 0.5 s on MySQL, holds that index there.
 - Entries in excess, and damage on disk under a cached page.

@@ -36,7 +36,7 @@ record IndexLookups(Connection connection, List<String> tableNames, boolean skip
   private static final int SLICE_PAGE_COUNT = 32;
 
   /** A lookup in a GIN or GiST index reads far more than one path to a leaf. */
-  private static final int SLOW_SLICE_PAGE_COUNT = 4;
+  private static final int SLOW_SLICE_PAGE_COUNT = 1;
 
   /**
    * Built-in objects have no row in pg_depend. Any other function would run the table owner's code

@@ -34,6 +34,11 @@ public final class IndexRotation<I extends IndexRotation.Index> {
 
     boolean supportsLookups();
 
+    /** Such an index gets at most one slice in each pass. */
+    default boolean hasSlowLookups() {
+      return false;
+    }
+
     /** Returns what a miss means, and its remedy. */
     String describeDamage();
   }
@@ -221,7 +226,7 @@ public final class IndexRotation<I extends IndexRotation.Index> {
     } else {
       damageByIndex.remove(id);
     }
-    return !slice.hasMiss() && !slice.next().isEmpty();
+    return !slice.hasMiss() && !slice.next().isEmpty() && !index.hasSlowLookups();
   }
 
   private String formatProgress(IndexId index, String start) {
