@@ -154,7 +154,6 @@ The steps are also in series: gap tables, index, the leaders' first answer, a re
 
 Not built:
 
-- Start the scrub before the first read. It would overlap about 14 s, and needs a connector to state that it can scrub a resumed reader.
 - Request the heads during the previous read's rounds. By calculation that lowers a verdict's age by a tenth, and overstates lag.
 - Hash only the latest record of each key in a backlog. The pass that finds them costs about what it saves.
 - G1 took 242 of the source agents' 1,619 CPU seconds, and marked every 3 s with 300 MB live. The monitor's occupancy threshold may apply to them too.

@@ -3,7 +3,7 @@
 - IDs: L26
 - Severity: A
 - Status: fixed
-- Test: AbortIndexTest, BrokerAbortIndexTest
+- Test: AbortIndexTest, BrokerAbortIndexTest, TransactionTest.statesNoHeadWhileLeadersAbortIndexIsDamaged
 
 Listed by a model-run review of 04327ffc.
 
@@ -30,3 +30,6 @@ Equality with a rebuilt index would be wrong: the cleaner removes a transaction'
 is found only for the last 256 producers since the agent's start.
 
 **Cost.** One map update per transactional batch, and 34 bytes read per abort. The checkpoint has version 6. Version 5 still opens, and a replica that has such an index is then scanned once.
+
+**The same mistake in the source.** Its reader trusted the leader's list of aborted transactions, so that damage made it expect aborted records, or lack committed ones. `MarkerCheck` now compares each marker with what was done to its
+transaction's batches, at one map update per such batch. A contradiction makes the shard `UNKNOWN` before the next head, and it is read again if a wrong record was delivered. A transaction that spans a hole or an agent's restart is not checked.

@@ -3,7 +3,7 @@
 - IDs: scale-r7-2
 - Severity: C
 - Status: open, partly fixed
-- Test: `ScrubPassTest`, `DecoderPoolTest`, `ReplicaFollowerTest`, `CopyShardTest`, `IndexCheckpointTest`; no expected failure, since it depends on CPU time
+- Test: `ScrubPassTest`, `DecoderPoolTest`, `ReplicaFollowerTest`, `CopyShardTest`, `IndexCheckpointTest`, `CheckpointTest.scrubsRestoredIndexBesideItsFirstRead`; no expected failure, since it depends on CPU time
 
 Found by a model-run test of 04327ffc.
 
@@ -17,4 +17,6 @@ Found by a model-run test of 04327ffc.
 The scrub of `kafka-log` reads eight segments at once, a restart starts it sooner, and several threads hash the largest backlogs.
 [The journal](../kafka-log-connector.md#freshness-at-peak-load) has the causes, each change's gain and its cost.
 
-Still open: at full size on 8 cores beside the broker, the replicas were fresh only 58 s after their agent's return in one run, and 20 s in another.
+After a restart from a checkpoint, the scrub now also runs beside the first read (`EarlyScrub`). That should overlap about 14 s; it was not measured.
+
+Still open: before that change, at full size on 8 cores beside the broker, the replicas were fresh only 58 s after their agent's return in one run, and 20 s in another.

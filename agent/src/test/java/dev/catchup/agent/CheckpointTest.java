@@ -155,6 +155,19 @@ class CheckpointTest {
   }
 
   @Test
+  void scrubsRestoredIndexBesideItsFirstRead() throws IOException {
+    runAndStopAgents();
+    cluster.copy.damageRecord(0, "key-3");
+    cluster.copy.scrubsEarly = true;
+    cluster.copy.scrubStepCount.set(0);
+    cluster.copy.readListener = () -> await().until(() -> cluster.copy.scrubStepCount.get() > 0);
+
+    cluster.startAgents();
+
+    assertThat(cluster.waitForFinding(0).storageCheckedAgeMillis()).isNotNegative();
+  }
+
+  @Test
   void confirmsNoGapOfRestoredIndexBeforeScrubPass() throws IOException {
     runAgentsUntilScrubbed();
     cluster.stopAgents();

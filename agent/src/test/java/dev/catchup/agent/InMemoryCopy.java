@@ -9,6 +9,7 @@ import dev.catchup.spi.copy.ConcurrentKeyListing;
 import dev.catchup.spi.copy.Copy;
 import dev.catchup.spi.copy.CopyBatch;
 import dev.catchup.spi.copy.CopyReader;
+import dev.catchup.spi.copy.EarlyScrub;
 import dev.catchup.spi.copy.KeyListing;
 import dev.catchup.spi.copy.RecordLookup;
 import dev.catchup.spi.copy.ResumableCopy;
@@ -53,6 +54,8 @@ public final class InMemoryCopy implements Copy, ResumableCopy {
   public volatile boolean isScrubStalled;
   final AtomicInteger deliveredCount = new AtomicInteger();
   final AtomicInteger readerCount = new AtomicInteger();
+  final AtomicInteger scrubStepCount = new AtomicInteger();
+  volatile boolean scrubsEarly;
   volatile boolean storesWatermarks = true;
   volatile Duration reorderingWindow = Duration.ZERO;
 
@@ -126,7 +129,7 @@ public final class InMemoryCopy implements Copy, ResumableCopy {
   }
 
   private class StoreReader
-      implements CopyReader, Scrub, KeyListing, RecordLookup, ResumableCopy.Reader {
+      implements CopyReader, EarlyScrub, KeyListing, RecordLookup, ResumableCopy.Reader {
     private final Set<Integer> shards;
     private final RowHasher hasher;
     private int nextIndex;
@@ -155,6 +158,11 @@ public final class InMemoryCopy implements Copy, ResumableCopy {
     }
 
     @Override
+    public boolean canScrubBeforePoll() {
+      return scrubsEarly;
+    }
+
+    @Override
     public Duration estimateRescanDuration(long recordCount) {
       return Duration.ZERO;
     }
@@ -162,6 +170,7 @@ public final class InMemoryCopy implements Copy, ResumableCopy {
     @Override
     public Scrub.Step scrubStorage(long maxByteCount) {
       accessCount.incrementAndGet();
+      scrubStepCount.incrementAndGet();
       Stream.generate(unscrubbedChanges::poll).takeWhile(Objects::nonNull).forEach(changes::add);
       return new Scrub.Step(1, 1, !isScrubStalled);
     }

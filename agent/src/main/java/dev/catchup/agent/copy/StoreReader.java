@@ -13,6 +13,7 @@ import dev.catchup.spi.RowHasher;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.SourceSchema;
 import dev.catchup.spi.copy.CopyShardSelection;
+import dev.catchup.spi.copy.EarlyScrub;
 import dev.catchup.spi.copy.KeyListing;
 import dev.catchup.spi.copy.Scrub;
 import dev.catchup.spi.copy.TypedStorage;
@@ -101,6 +102,10 @@ final class StoreReader {
           checkpoints.openFeed(
               feed, scrub -> schedule.isRecent(scrub.startNanos(), System.nanoTime()));
       canSelectShards = feed.findCapability(CopyShardSelection.class).isPresent();
+      EarlyScrub early = feed.findCapability(EarlyScrub.class).orElse(null);
+      if (early != null && early.canScrubBeforePoll()) {
+        startScrubber(early, earlierScrub);
+      }
     }
     int schemaVersion = store.getSchemaVersion();
     if (schemaVersion != appliedSchemaVersion) {
@@ -118,9 +123,7 @@ final class StoreReader {
       schedule.recordFailure(
           "connector '%s' cannot check its storage".formatted(config.connector()));
     } else if (scrubber == null) {
-      scrubber = new Scrubber(scrub.get(), schedule, scrubLimiter);
-      earlierScrub.ifPresent(scrubber::continueFrom);
-      scrubber.start();
+      startScrubber(scrub.get(), earlierScrub);
     }
     scrub.ifPresent(this::estimateRescanIfDue);
     return new CompletedRead(
@@ -197,6 +200,13 @@ final class StoreReader {
     } catch (IOException e) {
       LOGGER.warn("Cannot close the reader of view {}", config.view(), e);
     }
+  }
+
+  private void startScrubber(Scrub scrub, Optional<CleanScrub> earlierScrub) {
+    Scrubber started = new Scrubber(scrub, schedule, scrubLimiter);
+    earlierScrub.ifPresent(started::continueFrom);
+    scrubber = started;
+    started.start();
   }
 
   private void estimateRescanIfDue(Scrub scrub) {

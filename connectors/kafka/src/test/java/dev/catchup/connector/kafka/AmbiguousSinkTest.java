@@ -66,11 +66,28 @@ class AmbiguousSinkTest {
     assertThat(auditSink("", "other", createEvent("u"), createEvent("r"))).contains("MISSING");
   }
 
+  /** The record omits the title, for which the sink has stored the schema's default. */
+  @Test
+  @ExpectedToFail(value = "remainder-r8-10", withExceptions = AssertionError.class)
+  void acceptsEitherReadingOfOmittedProperty() throws Exception {
+    try (TestRegistry registry = new TestRegistry()) {
+      String schema = "{\"properties\":{\"title\":{\"default\":\"title\"}}}";
+      registry.putEntry("/schemas/ids/1", Map.of("schemaType", "JSON", "schema", schema));
+      String options =
+          "decode_logical_types: false, schema_registry_url: '%s',".formatted(registry.getUrl());
+
+      assertThat(auditSink(options, "extra", "\0\0\0\0\1{}")).contains("CAUGHT_UP");
+    }
+  }
+
   private static String createEvent(String operation) {
     return "{\"op\":\"%s\",\"after\":%s}".formatted(operation, ROW);
   }
 
-  /** Returns the first verdict that names a finding or an option, of a sink with two rows. */
+  /**
+   * Returns the first verdict that is healthy, or names a finding or a remedy, of a sink with two
+   * rows.
+   */
   private String auditSink(String sourceOptions, String key, String... events) throws Exception {
     TestCluster cluster = TestCluster.getSharedCluster();
     cluster.getTopics().createTopic(new NewTopic(topic, Map.of(0, List.of(0))));
@@ -97,7 +114,9 @@ class AmbiguousSinkTest {
           .ignoreExceptions()
           .until(
               () -> auditor.fetchJson("status/sink/0").toString(),
-              text -> text.matches(".*(MISSING|soft_deletes|send a snapshot).*"));
+              text ->
+                  text.matches(
+                      ".*(CAUGHT_UP|MISSING|soft_deletes|send a snapshot|omits a property).*"));
     }
   }
 }

@@ -17,6 +17,7 @@ import dev.catchup.spi.copy.CopyCondition;
 import dev.catchup.spi.copy.CopyEvent;
 import dev.catchup.spi.copy.CopyReader;
 import dev.catchup.spi.copy.CopyShardSelection;
+import dev.catchup.spi.copy.EarlyScrub;
 import dev.catchup.spi.copy.KeyListing;
 import dev.catchup.spi.copy.RecordLookup;
 import dev.catchup.spi.copy.ResumableCopy;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class BrokerLogReader
     implements CopyReader,
         ResumableCopy.Reader,
-        Scrub,
+        EarlyScrub,
         KeyListing,
         RecordLookup,
         CopyShardSelection {
@@ -291,6 +292,11 @@ final class BrokerLogReader
   @Override
   public Scrub.Step scrubStorage(long maxByteCount) throws IOException {
     return scrubber.scrubStorage(maxByteCount);
+  }
+
+  @Override
+  public boolean canScrubBeforePoll() {
+    return replicas.values().stream().anyMatch(replica -> replica.getLog() != null);
   }
 
   @Override

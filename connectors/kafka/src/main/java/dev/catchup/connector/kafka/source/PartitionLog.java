@@ -40,6 +40,7 @@ final class PartitionLog {
   private CleanupPolicy policy;
   private PendingLog pending;
   private CompactionTracker compaction = new CompactionTracker();
+  private MarkerCheck markers = new MarkerCheck();
   private TruncatedOffsets truncatedOffsets = new TruncatedOffsets();
 
   /** Null until a page has holes, and again from the next head on. */
@@ -58,7 +59,7 @@ final class PartitionLog {
 
   private RecordChecksum lastRecord = RecordChecksum.NONE;
 
-  /** Whether a corrupt base offset was found, so that delivered records may have wrong offsets. */
+  /** Whether damage was found by which delivered records may be wrong. */
   private boolean hasSeenCorruption;
 
   private int headEpoch = NO_EPOCH;
@@ -236,6 +237,7 @@ final class PartitionLog {
       discardHistory();
       return;
     }
+    checkMarkers(fetched.page());
     backlog.acceptHead(head.endOffset(), head.requestedNanos());
     if (hasCompaction) {
       compaction.recordHole();
@@ -348,6 +350,16 @@ final class PartitionLog {
     interruptRead();
   }
 
+  private void checkMarkers(RecordPage page) throws IOException {
+    Long offset = markers.acceptPage(page);
+    if (offset != null) {
+      hasSeenCorruption |= offset < nextOffset;
+      throw new IOException(
+          "a .txnindex file contradicts the marker of the transaction at offset %d; elect another leader, and replicate the partition to this broker again"
+              .formatted(offset));
+    }
+  }
+
   private void checkHistory(LeaderHead head) {
     if (hasHistory && head.endOffset() < nextOffset) {
       recordTruncation();
@@ -374,6 +386,7 @@ final class PartitionLog {
       followers.unpinFollower();
     }
     compaction = new CompactionTracker();
+    markers = new MarkerCheck();
     pending = new PendingLog(partition, format);
     pending.advanceTo(offset);
   }

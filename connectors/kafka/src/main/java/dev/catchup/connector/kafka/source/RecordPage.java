@@ -3,10 +3,12 @@ package dev.catchup.connector.kafka.source;
 import static dev.catchup.connector.kafka.client.LeaderHead.NO_EPOCH;
 
 import dev.catchup.connector.kafka.client.AbortFilter;
+import dev.catchup.connector.kafka.source.MarkerCheck.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -18,8 +20,18 @@ import org.apache.kafka.common.utils.internals.CloseableIterator;
  *
  * @param lastEpoch the leader epoch of the batch that ends there, if it is known
  * @param hasHoles whether some offset has neither a record, a marker nor an aborted record
+ * @param outcomes of the transactional batches; it may be incomplete if the page has holes
  */
-record RecordPage(List<LogRecord> records, long endOffset, int lastEpoch, boolean hasHoles) {
+record RecordPage(
+    List<LogRecord> records,
+    long endOffset,
+    int lastEpoch,
+    boolean hasHoles,
+    List<Outcome> outcomes) {
+  RecordPage(List<LogRecord> records, long endOffset, int lastEpoch, boolean hasHoles) {
+    this(records, endOffset, lastEpoch, hasHoles, List.of());
+  }
+
   /** A batch's base offset, which its CRC does not cover, is impossible. */
   static final class CorruptOffsetException extends Exception {
     CorruptOffsetException(long baseOffset, String symptom) {
@@ -37,6 +49,7 @@ record RecordPage(List<LogRecord> records, long endOffset, int lastEpoch, boolea
       PartitionData data, long offset, long maxHeapByteCount, BufferSupplier buffers)
       throws CorruptOffsetException {
     List<LogRecord> records = new ArrayList<>();
+    List<Outcome> outcomes = new ArrayList<>();
     AbortFilter filter = new AbortFilter(data);
     long endOffset = offset;
     int lastEpoch = NO_EPOCH;
@@ -50,10 +63,19 @@ record RecordPage(List<LogRecord> records, long endOffset, int lastEpoch, boolea
         }
         batch.ensureValid();
         checkOrder(batch, offset, endOffset);
-        if (filter.acceptBatch(batch)) {
+        boolean isCommitted = filter.acceptBatch(batch);
+        if (isCommitted) {
           heapByteCount += copyRecords(batch, offset, buffers, records);
         }
         Integer count = batch.countOrNull();
+        if (batch.isTransactional() && count != null && count > 0) {
+          outcomes.add(
+              new Outcome(
+                  batch.producerId(),
+                  batch.baseOffset(),
+                  batch.isControlBatch(),
+                  batch.isControlBatch() ? isCommitMarker(batch) : isCommitted));
+        }
         hasHoles |=
             batch.baseOffset() > endOffset
                 || count == null
@@ -72,7 +94,7 @@ record RecordPage(List<LogRecord> records, long endOffset, int lastEpoch, boolea
         records.removeLast();
       }
     }
-    return new RecordPage(records, endOffset, lastEpoch, hasHoles);
+    return new RecordPage(records, endOffset, lastEpoch, hasHoles, outcomes);
   }
 
   /** Returns {@code newRecords} below {@code newEndOffset}, which need not end a batch. */
@@ -82,6 +104,10 @@ record RecordPage(List<LogRecord> records, long endOffset, int lastEpoch, boolea
         newEndOffset,
         NO_EPOCH,
         true);
+  }
+
+  private static boolean isCommitMarker(RecordBatch batch) {
+    return ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.COMMIT;
   }
 
   /** Only the first batch may begin below the fetch offset. */

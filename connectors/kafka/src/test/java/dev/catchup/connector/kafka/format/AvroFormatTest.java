@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AvroFormatTest {
   private static final byte[] KEY = "k".getBytes(UTF_8);
@@ -157,6 +158,13 @@ class AvroFormatTest {
     assertThat(format.decodeRecord(HexFormat.of().parseHex(hex), encodeRow()).key)
         .asString(UTF_8)
         .isEqualTo(expectedKey);
+  }
+
+  /** The key's bytes are also the header of schema ID 1. */
+  @Test
+  @ExpectedToFail(value = "remainder-r8-14", withExceptions = AssertionError.class)
+  void decodesLargeLongKeyWithoutOption() throws IOException {
+    decodesBinaryIntegerKey("auto", "0000000001000000", "16777216");
   }
 
   @Test

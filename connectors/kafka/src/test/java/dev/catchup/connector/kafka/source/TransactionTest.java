@@ -8,6 +8,8 @@ import dev.catchup.connector.contract.MapOptions;
 import dev.catchup.connector.contract.source.SourceRecorder;
 import dev.catchup.connector.contract.source.SourceRecorder.ShardState;
 import dev.catchup.connector.kafka.KafkaWatermarkConnector;
+import dev.catchup.connector.kafka.LogDirectory;
+import dev.catchup.connector.kafka.log.SegmentFiles;
 import dev.catchup.spi.OptionNotes;
 import dev.catchup.spi.Positions;
 import dev.catchup.spi.ShardId;
@@ -15,6 +17,7 @@ import dev.catchup.spi.copy.Watermark;
 import dev.catchup.spi.copy.WatermarkSource;
 import dev.catchup.spi.source.SourceReader;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open transactions and consumer groups. */
@@ -78,6 +82,35 @@ class TransactionTest extends TopicTestBase {
       stalled.abortTransaction();
       sink.readUntil(reader, () -> shard.openTransaction == null);
       assertThat(shard.entries).containsExactly("acknowledged=" + DOCUMENT);
+    }
+  }
+
+  /** The entry names another producer, or begins at the committed transaction before its own. */
+  @ParameterizedTest
+  @CsvSource({"2, 0, 1000000", "2, 0, 1", "17, 1, 1000000"})
+  void statesNoHeadWhileLeadersAbortIndexIsDamaged(int byteIndex, int bitIndex, String fetchSize)
+      throws Exception {
+    try (var producer = beginTransaction("writer")) {
+      sendRecord(producer, "committed");
+      producer.commitTransaction();
+      producer.beginTransaction();
+      sendRecord(producer, "aborted");
+      producer.abortTransaction();
+    }
+    getTopic().waitForMarkers(0);
+    Path index =
+        new SegmentFiles(cluster.getFirstSegment(0, topic, 0).getParent()).getAbortIndex(0);
+    LogDirectory.flipBit(index, byteIndex, bitIndex);
+
+    try (SourceReader reader =
+        configureSource(Map.of("request.timeout.ms", "60000", "fetch.max.bytes", fetchSize))
+            .openReader("reader", ShardId.ofNumbers(Set.of(0)), Map.of())) {
+      sink.readUntil(
+          reader, () -> sink.getShard(0).unavailableDetail != null || sink.getShard(0).head >= 0);
+      assertThat(sink.getShard(0).unavailableDetail).contains(".txnindex");
+
+      LogDirectory.flipBit(index, byteIndex, bitIndex);
+      assertThat(sink.readToHead(reader, 0).entries).containsExactly("committed=" + DOCUMENT);
     }
   }
 
