@@ -23,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One key moves among three shards, for which the copy holds one record. */
 class MovedKeyTest {
@@ -342,8 +341,7 @@ class MovedKeyTest {
 
   /** Entries that one read delivers look the same if they were committed in the other order. */
   @Test
-  @ExpectedToFail(value = "K25", withExceptions = AssertionError.class)
-  void confirmsNoGapOfSkewedEntriesWhoseArrivalNoAgentSaw() throws IOException {
+  void confirmsNoGapOfSkewedEntriesThatArriveTogether() throws IOException {
     audit.advanceTime(120);
     audit.skewMillis = -30_000;
     audit.watermarks.set(0, audit.appendUnobservedEntry(0, KEY, 1));

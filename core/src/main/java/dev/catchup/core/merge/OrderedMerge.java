@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +29,21 @@ public final class OrderedMerge {
      * Timestamps need not rise within a shard, so an entry follows whatever its predecessors do.
      */
     boolean isBefore(Entry other) {
+      return isBefore(other, _ -> true);
+    }
+
+    boolean isBeforeDespiteSkew(Entry other) {
+      return isBefore(other, order -> !CommitOrder.mayBeSkewed(version.order(), order));
+    }
+
+    private boolean isBefore(Entry other, LongPredicate isCountedOrder) {
       return owner.shard() == other.owner.shard()
           ? version.position() < other.version.position()
           : other.owner.getVersions().stream()
               .takeWhile(earlier -> earlier.position() <= other.version.position())
-              .anyMatch(earlier -> CommitOrder.isBefore(version.order(), earlier.order()));
+              .mapToLong(Version::order)
+              .filter(isCountedOrder)
+              .anyMatch(order -> CommitOrder.isBefore(version.order(), order));
     }
   }
 
@@ -121,7 +132,11 @@ public final class OrderedMerge {
   private List<ShardInput> deriveGapInputs(boolean hasViewMatched, IntSupplier outsideShard) {
     Entry due = findLastRival().orElse(null);
     boolean hasMatch = shards.stream().anyMatch(ShardKey::hasMatch);
-    boolean isUnordered = matches.stream().anyMatch(match -> !isSuperseded(match));
+    boolean isUnordered =
+        matches.stream()
+            .anyMatch(
+                match ->
+                    !isSuperseded(match) || rivals.stream().noneMatch(match::isBeforeDespiteSkew));
     ShardKey unknown = isUnordered ? null : findShardOfUnknownVersion(due).orElse(null);
     int gapShard;
     if (unknown != null && isStored) {

@@ -19,6 +19,9 @@ public final class CommitOrder {
   /** The clocks of two agents may differ by this much, and still order arrivals. */
   public static final long MAX_CLOCK_OFFSET_MILLIS = 2_000;
 
+  /** By default, Kafka 4 refuses a timestamp that is further ahead of the broker's clock. */
+  private static final long MAX_SKEW_MILLIS = 3_600_000;
+
   private static final int CORRECTION_BIT_COUNT = 20;
 
   /** A smaller correction is an ordinary delay between a producer and its broker. */
@@ -77,8 +80,7 @@ public final class CommitOrder {
     if (getCorrection(first) == UPPER_BOUND) {
       return timestampLead > 0;
     }
-    long observedLead =
-        timestampLead + (getCorrection(second) - getCorrection(first)) * CORRECTION_UNIT_MILLIS;
+    long observedLead = computeObservedLead(first, second);
     boolean hasArrivedEarlier =
         observedLead > OBSERVATION_TOLERANCE_MILLIS
             && (second & IS_UNOBSERVED) == 0
@@ -87,12 +89,30 @@ public final class CommitOrder {
     return hasArrivedEarlier || (mayHaveArrivedEarlier && timestampLead > 0);
   }
 
+  /** Returns whether the two were seen to arrive together, although their timestamps are apart. */
+  public static boolean mayBeSkewed(long first, long second) {
+    long timestampLead = getTimestampMillis(second) - getTimestampMillis(first);
+    long observedLead = computeObservedLead(first, second);
+    return first != EARLIEST
+        && !isUpperBound(first)
+        && ((first | second) & IS_UNOBSERVED) == 0
+        && observedLead <= MAX_CLOCK_OFFSET_MILLIS
+        && timestampLead - observedLead > OBSERVATION_TOLERANCE_MILLIS
+        && timestampLead <= MAX_SKEW_MILLIS;
+  }
+
   static boolean isUpperBound(long order) {
     return getCorrection(order) == UPPER_BOUND;
   }
 
   static long getTimestampMillis(long order) {
     return (order >>> CORRECTION_BIT_COUNT) & MAX_TIMESTAMP_MILLIS;
+  }
+
+  private static long computeObservedLead(long first, long second) {
+    return getTimestampMillis(second)
+        - getTimestampMillis(first)
+        + (getCorrection(second) - getCorrection(first)) * CORRECTION_UNIT_MILLIS;
   }
 
   private static long getCorrection(long order) {

@@ -2,8 +2,10 @@ package dev.catchup.core.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommitOrderTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -52,5 +54,16 @@ class CommitOrderTest {
     long order = CommitOrder.encodeOrder(timestampMillis, observedMillis);
     assertThat(CommitOrder.isBefore(CommitOrder.EARLIEST, order)).isTrue();
     assertThat(CommitOrder.isBefore(order, CommitOrder.EARLIEST)).isFalse();
+  }
+
+  /** The second entry is the older one, from a clock that is 30 s ahead. */
+  @Test
+  @ExpectedToFail(value = "K25", withExceptions = AssertionError.class)
+  void doubtsSkewedTimestampsOfEntriesThatNoAgentSawArrive() {
+    long newer = CommitOrder.encodeUnobservedOrder(1_000_000, 2_000_000);
+    long older = CommitOrder.encodeUnobservedOrder(1_029_000, 2_000_000);
+
+    assertThat(CommitOrder.isBefore(newer, older) && !CommitOrder.mayBeSkewed(newer, older))
+        .isFalse();
   }
 }
