@@ -2,8 +2,8 @@
 
 - IDs: clients-r10-2
 - Severity: C
-- Status: open
-- Test: none
+- Status: fixed
+- Test: `SecondaryIndexTest.acceptsIndexThatWasWrittenInAnotherTimeZone`
 - Cases: `indexed-virtual-date`
 
 Found by a model-run test of 18d487a9. 04327ffc does not have it, since it looks up no rows through indexes.
@@ -13,3 +13,7 @@ Found by a model-run test of 18d487a9. 04327ffc does not have it, since it looks
 - **Promise:** V8: an intact copy is `CAUGHT_UP`.
 - **Repeats:** 3 of 3. The control, with the servers in UTC, passes.
 - **Cause (read):** The index holds the value that the writer's session computed. `IndexLookups` computes it again in a session in UTC, and looks that up.
+
+**Fix.** An index is not looked up if one of its virtual columns is a `TIMESTAMP`, reads one, or calls `from_unixtime` or `unix_timestamp`, also through another virtual column (`TimeZoneDependence`).
+
+**Cost.** Damage to such an index is not found, also on a server in UTC. The verdict's `unchecked_detail` names it.

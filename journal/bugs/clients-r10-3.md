@@ -2,8 +2,8 @@
 
 - IDs: clients-r10-3
 - Severity: A
-- Status: open
-- Test: none
+- Status: fixed
+- Test: `MysqlRepairTest.refusesIndexThatDependsOnTheTimeZone`
 - Cases: `repair-functional-index`
 
 Found by a model-run test of 18d487a9. 04327ffc has it too.
@@ -14,3 +14,10 @@ Found by a model-run test of 18d487a9. 04327ffc has it too.
 - **Promise:** `docs/repair.md`: exit code 0 means correct records; P1.
 - **Repeats:** 2 of 2. The control, with the servers in UTC, passes.
 - **Cause (read):** The writer's session is in UTC, and InnoDB computes the entries that it inserts and removes in the session's zone.
+
+**Fix.** `repair` refuses a table whose copy has such an index, and names the index.
+
+**Options not built.** Writing in the server's default zone would corrupt the index of an application that sets UTC, which worked before. Refusing only on a server outside of UTC
+would leave that of an application which sets its own zone. No catalog records the zone of an entry.
+
+**Cost.** The refusal also applies where everything runs in UTC. A row whose stored column differs in UTC is still skipped, which damages nothing.

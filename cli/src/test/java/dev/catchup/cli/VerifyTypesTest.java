@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -118,6 +119,30 @@ class VerifyTypesTest extends VerifyTestBase {
     writeRows("INSERT INTO scaled VALUES (1, 1.5)");
 
     assertThat(runVerify("reader", subscriber, "--table=scaled").exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          padded  | char(3)        | char(5)         | a                    | A
+          codes   | char(3)[]      | char(5)[]       | {a,NULL}             | {a,""}
+          amounts | numeric(9,2)[] | numeric(12,4)[] | {100,0,1.5,1.05,NaN} | {10,0,1.5,1.05,NaN}
+          """)
+  void provesValuesOfAnotherWidthEqualByTheirHashes(
+      String table, String sourceType, String copyType, String value, String otherValue)
+      throws Exception {
+    String definition = "CREATE TABLE %s (id int PRIMARY KEY, value %s)";
+    primary.executeSql(definition.formatted(table, sourceType));
+    subscriber.executeSql(definition.formatted(table, copyType));
+    createTables();
+    writeRows("INSERT INTO %s VALUES (1, '%s'), (2, NULL)".formatted(table, value));
+
+    assertThat(runVerify("reader", subscriber, "--table=" + table).exitCode()).isZero();
+
+    subscriber.executeSql("UPDATE %s SET value = '%s' WHERE id = 1".formatted(table, otherValue));
+    assertThat(runVerify("postgres", subscriber, "--table=" + table).exitCode()).isEqualTo(2);
   }
 
   /** As after a change of the collation, the index lacks a row, whose key may be another row's. */

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Waits until the source shows, and the copy has applied, the writes before a barrier. */
 final class SourceBarriers {
@@ -22,8 +22,8 @@ final class SourceBarriers {
   /** The applier may need a lock of the repair, and then waits this long beyond its own lag. */
   private static final Duration LOCKED_WAIT_TIMEOUT = Duration.ofSeconds(1);
 
-  /** Below {@link TablePair#LOCK_RELEASE_TIMEOUT}. */
-  private static final Duration MAX_LOCKED_WAIT_TIMEOUT = Duration.ofSeconds(20);
+  /** Below the 50 s after which a MySQL applier gives up on a lock. */
+  private static final Duration MAX_STALL_DURATION = Duration.ofSeconds(20);
 
   private final TablePair<?> tables;
   private final RowRepairer.WatermarkQuery watermark;
@@ -94,18 +94,29 @@ final class SourceBarriers {
     return waitUntil(barrier::haveWritersEnded, LOCKED_WAIT_TIMEOUT);
   }
 
-  /** Returns false after a short timeout, or as soon as {@code cancellation} is met. */
+  /**
+   * Returns false as soon as {@code cancellation} is met, or the applier may be blocked. One that
+   * advances is not, so a delayed replica gets as long as it needs.
+   */
   boolean waitForApplierUnderLocks(TablePair.Barrier barrier, Condition cancellation)
       throws IOException, InterruptedException {
-    AtomicBoolean isApplied = new AtomicBoolean();
+    Duration expectedWait = LOCKED_WAIT_TIMEOUT.plus(applierLag);
+    long stallNanos = Comparators.min(expectedWait, MAX_STALL_DURATION).toNanos();
+    AtomicLong position = new AtomicLong(Long.MIN_VALUE);
+    AtomicLong progressNanos = new AtomicLong(System.nanoTime());
     Condition hasEnded =
         () -> {
-          isApplied.set(watermark.readWatermark() >= barrier.getHead());
-          return isApplied.get() || cancellation.isMet();
+          tables.keepTransactionOpen();
+          long latest = watermark.readWatermark();
+          if (latest > position.getAndSet(latest)) {
+            progressNanos.set(System.nanoTime());
+          }
+          return latest >= barrier.getHead()
+              || System.nanoTime() - progressNanos.get() >= stallNanos
+              || cancellation.isMet();
         };
-    Duration timeout =
-        Comparators.min(LOCKED_WAIT_TIMEOUT.plus(applierLag), MAX_LOCKED_WAIT_TIMEOUT);
-    return waitUntil(hasEnded, timeout) && isApplied.get();
+    return waitUntil(hasEnded, expectedWait.plus(applierLag))
+        && position.get() >= barrier.getHead();
   }
 
   /** Adds at most a quarter to the time of the wait. */

@@ -131,6 +131,9 @@ public interface TablePair<R extends TablePair.StoredRow> extends Closeable {
    */
   void writeRows(Changes<R> changes) throws IOException;
 
+  /** Keeps the open transaction from being silent for {@link #LOCK_RELEASE_TIMEOUT}. */
+  default void keepTransactionOpen() throws IOException {}
+
   void commitWrites() throws IOException;
 
   /** Does nothing without an open transaction. */

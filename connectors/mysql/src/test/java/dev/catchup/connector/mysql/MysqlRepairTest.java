@@ -12,6 +12,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repairs a real replica. The table {@code t} has the rows 1 to 3, each with the value 0. */
 class MysqlRepairTest {
@@ -257,6 +260,54 @@ class MysqlRepairTest {
     assertThatThrownBy(
             () -> createFixture("catchup:secret@" + replica.getAddress()).repairKeys("t", "1"))
         .hasMessageContaining("and TRIGGER on app.t");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"day, true", "(date(stamp)), true", "stamp, false", "(id + 1), false"})
+  void refusesIndexThatDependsOnTheTimeZone(String keyPart, boolean isRefused) throws Exception {
+    writeRows(
+        "CREATE TABLE days (id int PRIMARY KEY, stamp timestamp, day date AS (date(stamp)), KEY i (%s))"
+            .formatted(keyPart),
+        "INSERT INTO days (id, stamp) VALUES (1, '2027-01-02 00:30:00')");
+    replica.executeUnlogged("DELETE FROM days");
+
+    if (isRefused) {
+      assertThatThrownBy(() -> repair.repairKeys("days", "1")).hasMessageContaining("time zone");
+    } else {
+      assertThat(repair.repairKeys("days", "1")).isEqualTo("{INSERTED=1}");
+    }
+  }
+
+  /** The applier's own handling of a write is the expected result. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REPLICATE_IGNORE_TABLE = (app.u, app.t)",
+        "REPLICATE_IGNORE_TABLE = (app.u)",
+        "REPLICATE_IGNORE_DB = (app)",
+        "REPLICATE_DO_DB = (other)",
+        "REPLICATE_DO_DB = (app), REPLICATE_IGNORE_DB = (app)",
+        "REPLICATE_DO_TABLE = (app.u)",
+        "REPLICATE_DO_TABLE = (app.t), REPLICATE_WILD_IGNORE_TABLE = ('%.%')",
+        "REPLICATE_WILD_DO_TABLE = ('a%._'), REPLICATE_WILD_IGNORE_TABLE = ('%.%')",
+        "REPLICATE_WILD_DO_TABLE = ('app.\\_')",
+        "REPLICATE_WILD_IGNORE_TABLE = ('app.%')"
+      })
+  void repairsOnlyTableThatTheFiltersApply(String filters) throws Exception {
+    replica.executeSql("STOP REPLICA", "CHANGE REPLICATION FILTER " + filters, "START REPLICA");
+    try {
+      writeRows("INSERT INTO t VALUES (4, 0)");
+      replica.executeUnlogged("DELETE FROM t WHERE id = 1");
+
+      if (replica.queryText("SELECT count(*) FROM app.t WHERE id = 4").equals("1")) {
+        assertThat(repair.repairKeys("t", "1")).isEqualTo("{INSERTED=1}");
+      } else {
+        assertThatThrownBy(() -> repair.repairKeys("t", "1")).hasMessageContaining("filters");
+      }
+    } finally {
+      replica.executeSql(
+          "STOP REPLICA", "CHANGE REPLICATION FILTER " + filters.replaceAll("\\(.*?\\)", "()"));
+    }
   }
 
   private RepairFixture createFixture(String repairAuthority) throws IOException {

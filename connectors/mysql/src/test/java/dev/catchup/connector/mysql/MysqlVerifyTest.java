@@ -115,6 +115,9 @@ class MysqlVerifyTest {
     replica.waitUntilReplicated(primary);
     assertThat(verifyReplica(1000, Duration.ofMinutes(1))).contains("legacy CAUGHT_UP 1 []");
 
+    replica.executeUnlogged("ALTER TABLE legacy MODIFY title varchar(20) charset utf16");
+    assertThat(verifyReplica(1000, Duration.ofMinutes(1))).contains("legacy CAUGHT_UP 1 []");
+
     replica.executeUnlogged("UPDATE legacy SET title = 'A'");
     assertThat(verifyReplica(1000, Duration.ofSeconds(2))).contains("legacy UNKNOWN 1 [CORRUPT 1]");
   }

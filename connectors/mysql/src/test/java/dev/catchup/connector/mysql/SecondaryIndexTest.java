@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scrub's lookups through the secondary indexes of a copy. */
 class SecondaryIndexTest {
@@ -113,6 +114,21 @@ class SecondaryIndexTest {
         "INSERT IGNORE INTO t_0 VALUES ('a', 1, '', %1$s), ('B', 1, '', %1$s), ('c', 1, '', DEFAULT)"
             .formatted(value));
     follower.readUntil(() -> assertThat(follower.getRecorder().getRows(0)).hasSize(3));
+
+    assertThat(scrubAndFindDamage()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"date(Stamp)", "date(from_unixtime(seconds))", "day + INTERVAL 1 DAY"})
+  void acceptsIndexThatWasWrittenInAnotherTimeZone(String expression) throws Exception {
+    fixture.server.executeSql(
+        "ALTER TABLE t_0 ADD stamp timestamp, ADD seconds int, ADD day date AS (date(stamp))",
+        "ALTER TABLE t_0 ADD a date AS (%s)".formatted(expression),
+        "ALTER TABLE t_0 ADD KEY i (a)",
+        "SET time_zone = '+02:00'",
+        "INSERT INTO t_0 VALUES ('a', 1, '', '2027-01-02 00:30:00', 84600, DEFAULT, DEFAULT)",
+        "SET time_zone = '+00:00'");
+    follower.readUntil(() -> assertThat(follower.getRecorder().getRows(0)).hasSize(1));
 
     assertThat(scrubAndFindDamage()).isEmpty();
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a repair writes, and what it refuses. */
@@ -225,13 +226,19 @@ class PostgresRepairTest extends RepairTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"WHERE (id > 1)", "WITH (publish = 'insert, update')"})
-  void refusesCopyOfPartialPublication(String restriction) throws Exception {
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "WHERE (id > 1) | row filter",
+        "WITH (publish = 'insert, update') | row filter",
+        "(id) | omits columns"
+      })
+  void refusesCopyOfPartialPublication(String restriction, String cause) throws Exception {
     String renaming = "ALTER PUBLICATION %s RENAME TO %s;";
     primary.executeSql(
         renaming.formatted("p", "complete") + "CREATE PUBLICATION p FOR TABLE t " + restriction);
     try {
-      assertThatThrownBy(() -> repair.repairKeys("t", "1")).hasMessageContaining("row filter");
+      assertThatThrownBy(() -> repair.repairKeys("t", "1")).hasMessageContaining(cause);
     } finally {
       primary.executeSql("DROP PUBLICATION p;" + renaming.formatted("complete", "p"));
     }

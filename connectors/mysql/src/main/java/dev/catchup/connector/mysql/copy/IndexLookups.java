@@ -1,9 +1,12 @@
 package dev.catchup.connector.mysql.copy;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.shyiko.mysql.binlog.network.ServerException;
 import dev.catchup.connector.mysql.server.Session;
 import dev.catchup.connector.mysql.table.TableName;
 import dev.catchup.connector.mysql.table.TableSchema;
+import dev.catchup.connector.mysql.table.TimeZoneDependence;
 import dev.catchup.connector.support.file.IndexRotation;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -73,8 +76,17 @@ record IndexLookups(Session session, Map<TableName, TableSchema> schemas)
     }
     return columnsByIndex.entrySet().stream()
         .filter(entry -> schemas.containsKey(entry.getKey().table()))
-        .map(entry -> new Index(entry.getKey().table(), entry.getKey().name(), entry.getValue()))
+        .map(entry -> createIndex(entry.getKey().table(), entry.getKey().name(), entry.getValue()))
         .toList();
+  }
+
+  /** This session may compute another value of a virtual column than the writer's has indexed. */
+  private Index createIndex(TableName table, String name, List<String> columns) {
+    TimeZoneDependence zone = new TimeZoneDependence(requireNonNull(schemas.get(table)));
+    return new Index(
+        table,
+        name,
+        columns.stream().map(column -> zone.affectsColumn(column) ? "" : column).toList());
   }
 
   @Override

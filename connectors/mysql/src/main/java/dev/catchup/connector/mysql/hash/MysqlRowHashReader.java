@@ -299,6 +299,9 @@ public final class MysqlRowHashReader implements RowHashReader {
     if (column.isComputedOnRead()) {
       return column.expression(); // No query reads its values.
     }
+    if (column.kind() == Column.Kind.TEXT) {
+      return "text " + column.characterSet();
+    }
     return column.type().matches("\\w*int(\\(\\d+\\))?( unsigned)?")
         ? "integer"
         : column.type() + " " + column.characterSet() + " " + column.labels();

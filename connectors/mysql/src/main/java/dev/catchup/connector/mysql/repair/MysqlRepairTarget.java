@@ -10,6 +10,8 @@ import dev.catchup.connector.mysql.server.Session;
 import dev.catchup.connector.mysql.source.MysqlSource;
 import dev.catchup.connector.mysql.table.SchemaReader;
 import dev.catchup.connector.mysql.table.TableName;
+import dev.catchup.connector.mysql.table.TableSchema;
+import dev.catchup.connector.mysql.table.TimeZoneDependence;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.InvalidOptionException;
 import dev.catchup.spi.Options;
@@ -68,16 +70,18 @@ public record MysqlRepairTarget(ServerOptions server, MysqlCopy copy, Set<String
       checkWatermarkSource(primary);
       TableName name = copy.locator().locateTable(shard);
       checkTable(writer, name);
+      TableSchema copySchema = SchemaReader.readSchema(writer, name);
+      checkIndexes(writer, copySchema);
       writer.queryRows(WRITER_SETTINGS);
       if (copy.isReplica()) {
-        ReplicaStatus.readStatus(reader).checkSource(primary);
+        ReplicaStatus status = ReplicaStatus.readStatus(reader);
+        status.checkSource(primary);
+        status.checkFilters(name);
         disableBinlog(writer);
       }
       return new MysqlTablePair(
           ColumnMapping.mapColumns(
-              SchemaReader.readSchema(primary, sourceName),
-              SchemaReader.readSchema(writer, name),
-              ignoredColumns),
+              SchemaReader.readSchema(primary, sourceName), copySchema, ignoredColumns),
           sourceHosts,
           primary,
           writer,
@@ -142,6 +146,24 @@ public record MysqlRepairTarget(ServerOptions server, MysqlCopy copy, Set<String
       throw new ConfigurationMismatchException(
           "a write to %s would run its trigger %s, which may change other rows; drop it on the copy for the repair"
               .formatted(name, triggers.getFirst().getFirst()));
+    }
+  }
+
+  /** InnoDB computes the entries that a write inserts and removes in the session's time zone. */
+  private static void checkIndexes(Session writer, TableSchema table) throws IOException {
+    TimeZoneDependence zone = new TimeZoneDependence(table);
+    String query =
+        "SELECT INDEX_NAME, COLUMN_NAME, EXPRESSION FROM information_schema.STATISTICS"
+            + " WHERE TABLE_SCHEMA = %s AND TABLE_NAME = %s"
+                .formatted(
+                    Session.quoteText(table.name().schema()),
+                    Session.quoteText(table.name().table()));
+    for (List<String> part : writer.queryRows(query)) {
+      if (zone.affectsColumn(part.get(1)) || zone.affectsExpression(part.get(2))) {
+        throw new ConfigurationMismatchException(
+            "the index %s of %s has an expression that depends on the time zone, so a write in another zone than the application's would corrupt it; drop it on the copy for the repair"
+                .formatted(part.getFirst(), table.name()));
+      }
     }
   }
 

@@ -176,6 +176,11 @@ final class MysqlTablePair implements TablePair<ResultRow> {
   }
 
   @Override
+  public void keepTransactionOpen() throws IOException {
+    writer.queryRows("DO 0");
+  }
+
+  @Override
   public void commitWrites() throws IOException {
     endTransaction("COMMIT");
   }

@@ -1,6 +1,7 @@
 package dev.catchup.connector.mysql.repair;
 
 import dev.catchup.connector.mysql.server.Session;
+import dev.catchup.connector.mysql.table.TableName;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.repair.RepairConnector;
 import java.io.IOException;
@@ -39,6 +40,15 @@ record ReplicaStatus(boolean isReadOnly, List<List<String>> channels) {
                     row -> row.contains(uuid) && !row.get(RECEIVER_STATE_INDEX).equals("Yes"));
     if (!isDisconnected && primary.queryRows("SHOW REPLICAS").isEmpty()) {
       throw new RepairConnector.WrongSourceException("no replica is connected to it");
+    }
+  }
+
+  void checkFilters(TableName table) throws IOException {
+    if (!channels.isEmpty()
+        && channels.stream().noneMatch(row -> new ReplicationFilter(row).appliesTable(table))) {
+      throw new ConfigurationMismatchException(
+          "the replica's filters ignore %s, so the copy is not meant to have the source's rows; if it is, correct them first"
+              .formatted(table));
     }
   }
 

@@ -32,6 +32,8 @@ final class RowHashQuery {
   private static final String TEXT = "text";
   private static final String NUMERIC = "numeric_out";
   private static final String KEY_SUFFIX = " key";
+  private static final String PADDED = "padded";
+  private static final String PADDED_ARRAY = "padded[]";
   private static final String UUID_FORM = "uuid_out";
 
   /** The server's hash functions give different values of these types the same hash. */
@@ -78,11 +80,17 @@ final class RowHashQuery {
     copyPrefix = "COPY (SELECT " + arrays + " FROM (SELECT " + columns + " FROM ";
   }
 
-  /** The server hashes text in its own {@code encoding}. A key's text depends on its scale. */
+  /**
+   * The server hashes text in its own {@code encoding}. A key's text depends on its scale or width.
+   */
   static String describeForm(Column column, boolean isKey, String encoding) {
     String function = column.outputFunction();
-    if (isKey && function.equals(NUMERIC)) {
-      return column.type() + KEY_SUFFIX;
+    boolean isPadded = column.type().startsWith("character(");
+    if (isKey && (function.equals(NUMERIC) || isPadded)) {
+      return column.type() + KEY_SUFFIX + (isPadded ? " " + encoding : "");
+    }
+    if (isPadded) {
+      return (column.type().endsWith("[]") ? PADDED_ARRAY : PADDED) + " " + encoding;
     }
     return switch (function) {
       case "int2out", "int4out", "int8out" -> INTEGER;
@@ -200,10 +208,18 @@ final class RowHashQuery {
     return "coalesce(" + hash + ", '" + seeds.nextLong() + "'::int8)";
   }
 
-  /** Equal numbers may have different scales. */
+  /** Equal values may have different scales, or different padding. */
   private String formatValue(String name) {
     String column = quoteColumn(name);
-    return getForm(name).equals(NUMERIC) ? "trim_scale(" + column + ")" : column;
+    String form = getForm(name);
+    if (form.startsWith(PADDED)) {
+      return column + (form.startsWith(PADDED_ARRAY) ? "::text[]" : "::text");
+    }
+    if (form.startsWith("array_out " + NUMERIC)) {
+      return "regexp_replace(%s::text, '[.]0+(?=[,}])|([.][0-9]*[1-9])0+(?=[,}])', E'\\\\1', 'g')"
+          .formatted(column);
+    }
+    return form.equals(NUMERIC) ? "trim_scale(" + column + ")" : column;
   }
 
   private String formatKeyColumns() {

@@ -91,9 +91,6 @@ public record PostgresRepairTarget(Database database, PostgresCopy copy, Set<Str
               ? SourceCheck.forSubscription(primary, reader, copySchema)
               : new SourceCheck(primary, "");
       sourceCheck.checkSlots();
-      if (copy.watermarkSource() == WatermarkSource.SUBSCRIPTION) {
-        SubscriptionScope.checkPublications(primary, sourceSchema, reader, copySchema);
-      }
       checkDirection(primary, sourceSchema, reader);
       checkEncodings(primary, reader);
       Set<String> storedNames =
@@ -101,6 +98,11 @@ public record PostgresRepairTarget(Database database, PostgresCopy copy, Set<Str
               SchemaReader.readUnpublishedSchema(primary, sourceSchema.name())
                   .selectPublishedColumns()
                   .listColumnNames());
+      ColumnMapping mapping =
+          ColumnMapping.mapColumns(sourceSchema, storedNames, copySchema, ignoredColumns);
+      if (copy.watermarkSource() == WatermarkSource.SUBSCRIPTION) {
+        SubscriptionScope.checkPublications(primary, reader, mapping);
+      }
       // The idle timeout stops at a request's first message. A simple query has no other.
       writer
           .unwrap(BaseConnection.class)
@@ -108,13 +110,7 @@ public record PostgresRepairTarget(Database database, PostgresCopy copy, Set<Str
           .setPreferQueryMode(PreferQueryMode.SIMPLE);
       Database.executeStatement(writer, WRITER_SETTINGS);
       return new PostgresTablePair(
-          log,
-          sourceCheck,
-          ColumnMapping.mapColumns(sourceSchema, storedNames, copySchema, ignoredColumns),
-          primary,
-          writer,
-          reader,
-          copy.watermarkSource());
+          log, sourceCheck, mapping, primary, writer, reader, copy.watermarkSource());
     } catch (SQLException e) {
       connections.forEach(Database::abortConnection);
       throw Failures.convertException(e);

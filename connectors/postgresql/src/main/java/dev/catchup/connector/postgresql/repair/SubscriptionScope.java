@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql.repair;
 
+import dev.catchup.connector.postgresql.table.Column;
 import dev.catchup.connector.postgresql.table.TableSchema;
 import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
@@ -23,12 +24,14 @@ final class SubscriptionScope {
 
   private static final String PARTIAL_PUBLICATION_QUERY =
       """
-      SELECT min(pubname) FROM pg_publication_tables JOIN pg_publication USING (pubname)
+      SELECT min(pubname), bool_or(attnames::text[] @> ?::text[]) AS has_columns
+      FROM pg_publication_tables JOIN pg_publication USING (pubname)
       WHERE pubname = ANY (?::text[]) AND (schemaname, tablename) IN (
         SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
         WHERE c.oid = ANY (?::oid[]))
       GROUP BY schemaname, tablename
-      HAVING bool_and(rowfilter IS NOT NULL) OR NOT (bool_or(pubinsert) AND bool_or(pubdelete))
+      HAVING bool_and(rowfilter IS NOT NULL)
+        OR NOT (bool_or(pubinsert) AND bool_or(pubdelete) AND bool_or(attnames::text[] @> ?::text[]))
       """;
 
   private static final String UNSUBSCRIBED_QUERY =
@@ -40,20 +43,31 @@ final class SubscriptionScope {
   private SubscriptionScope() {}
 
   /** {@code reader} is a connection to the copy. */
-  static void checkPublications(
-      Connection primary, TableSchema source, Connection reader, TableSchema copy)
+  static void checkPublications(Connection primary, Connection reader, ColumnMapping mapping)
       throws SQLException, IOException {
+    TableSchema source = mapping.source();
+    TableSchema copy = mapping.copy();
+    // A publication omits generated columns by default.
+    Object[] columnNames =
+        mapping.sourceColumns().stream()
+            .filter(column -> !column.isGenerated())
+            .map(Column::name)
+            .toArray();
     try (PreparedStatement nameQuery = reader.prepareStatement(NAME_QUERY);
         PreparedStatement query = primary.prepareStatement(PARTIAL_PUBLICATION_QUERY)) {
       nameQuery.setArray(1, reader.createArrayOf("int8", copy.relations().oids().toArray()));
       ResultSet names = nameQuery.executeQuery();
       names.next();
-      query.setArray(1, primary.createArrayOf("text", (Object[]) names.getArray(1).getArray()));
-      query.setArray(2, primary.createArrayOf("int8", source.relations().oids().toArray()));
+      query.setArray(1, primary.createArrayOf("text", columnNames));
+      query.setArray(2, primary.createArrayOf("text", (Object[]) names.getArray(1).getArray()));
+      query.setArray(3, primary.createArrayOf("int8", source.relations().oids().toArray()));
+      query.setArray(4, primary.createArrayOf("text", columnNames));
       ResultSet result = query.executeQuery();
       if (result.next()) {
         throw new ConfigurationMismatchException(
-            "the subscription's publication %s has a row filter for %s, or omits inserts or deletes, so the copy is not meant to have the source's rows"
+            (result.getBoolean(2)
+                    ? "the subscription's publication %s has a row filter for %s, or omits inserts or deletes, so the copy is not meant to have the source's rows"
+                    : "the subscription's publication %s omits columns of %s, so the copy is not meant to have their values; list them in the view's ignored_fields")
                 .formatted(result.getString(1), source.name()));
       }
     }
