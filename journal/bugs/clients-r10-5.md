@@ -2,8 +2,8 @@
 
 - IDs: clients-r10-5
 - Severity: B
-- Status: open
-- Test: none
+- Status: fixed
+- Test: `TermCheckTest.acceptsEmptyValueOfNormalizedWildcard`
 - Cases: `empty-normalized-wildcard`
 
 Found by a model-run test of 18d487a9. 04327ffc has it too.
@@ -13,3 +13,5 @@ Found by a model-run test of 18d487a9. 04327ffc has it too.
 - **Promise:** P2, V8.
 - **Repeats:** 2 of 2. The control, with another value, passes.
 - **Cause (read):** `TermCheck` asks for each normalized value by a term query, and this type has no term for the empty string.
+
+**Fix.** A blank value of a `wildcard` field gets only the `exists` probe.

@@ -243,6 +243,81 @@ class TermCheckTest extends IndexTestBase {
                 .toList());
   }
 
+  /** Another field's value satisfies the exists query, and a sample would miss the document. */
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "keyword"})
+  void findsDocumentFromBeforeCopyTo(String targetType) throws Exception {
+    String mapping =
+        """
+        {"properties": {"f": {"type": "keyword", "copy_to": %s},
+          "g": {"type": "keyword", "copy_to": "all"}, "all": {"type": "%s"}}}
+        """;
+    index =
+        cluster.createIndex(
+            "{\"settings\": {\"number_of_replicas\": 0}, \"mappings\": %s}"
+                .formatted(mapping.formatted("[]", targetType)));
+    String json = "{\"f\": \"word\", \"g\": \"other\"}";
+    writeDocuments(2000, "{\"g\": \"other\"}");
+    sendRequest("PUT", "/_doc/affected?refresh", json);
+    CopyFollower follower = followIndex(index, Map.of());
+    follower.readUntil(() -> assertThat(hasUnreadReplica(follower)).isFalse());
+    assertThat(readRows(follower)).contains(createRow("affected", json));
+
+    sendRequest("PUT", "/_mapping", mapping.formatted("\"all\"", targetType));
+    follower.completeScrubPass();
+
+    assertThat(readRows(follower)).hasSize(2001).doesNotContain(createRow("affected", json));
+    CopyFollower newFollower = followIndex(index, Map.of());
+    newFollower.readUntil(() -> assertThat(hasUnreadReplica(newFollower)).isFalse());
+    assertThat(readRows(newFollower)).hasSize(2001).doesNotContain(createRow("affected", json));
+    assertThat(readRows(followIndex(index, Map.of("stored_only_fields", List.of("all")))))
+        .contains(createRow("affected", json));
+    sendRequest("PUT", "/_doc/affected?refresh", json);
+    assertThat(readRows(follower)).contains(createRow("affected", json));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"type\": \"text\"}",
+        "{\"type\": \"keyword\", \"ignore_above\": 3}",
+        "{\"type\": \"long\", \"ignore_malformed\": true}"
+      })
+  void acceptsIntactTargetOfCopyTo(String target) throws Exception {
+    index =
+        cluster.createIndex(
+            """
+            {"settings": {"number_of_replicas": 0}, "mappings": {"properties": {"all": %1$s,
+              "f": {"type": "text", "copy_to": "all"}, "n": {"type": "double", "copy_to": "all"},
+              "o": {"type": "nested", "properties": {"own": %1$s, "f": {"type": "keyword", "copy_to": ["all", "o.own"]}}}}}}
+            """
+                .formatted(target));
+    String[] documents = {
+      "{\"f\": [\"Two Words\", \"a\", null]}",
+      "{\"f\": \"\"}",
+      "{\"n\": [1.50, 7, \"\"]}",
+      "{\"o\": [{\"f\": \"a\"}, {\"f\": \"Two Words\"}]}"
+    };
+    for (int i = 0; i < documents.length; i++) {
+      sendRequest("PUT", "/_doc/" + i + "?refresh", documents[i]);
+    }
+
+    assertThat(readRows(followIndex(index, Map.of())))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, documents.length)
+                .mapToObj(i -> createRow("" + i, documents[i]))
+                .toList());
+  }
+
+  @Test
+  void acceptsEmptyValueOfNormalizedWildcard() throws Exception {
+    createIndex("", "{\"type\": \"wildcard\", \"normalizer\": \"lowercase\"}");
+    String json = "{\"f\": [\"\", \"Word\"]}";
+    sendRequest("PUT", "/_doc/1?refresh", json);
+
+    assertThat(readRows(followIndex(index, Map.of()))).containsExactly(createRow("1", json));
+  }
+
   private void assertOnlyAffectedDocumentIsCorrupt(CopyFollower follower) throws Exception {
     long unaffectedHash = createRow("", UNAFFECTED).rowHash();
     assertThat(readRows(follower))

@@ -109,9 +109,13 @@ public record DocumentFormat(
     return comparedFields.stream().anyMatch(field -> field.name().equals(path));
   }
 
+  boolean isStoredOnly(String path) {
+    return storedOnlyFields.stream().anyMatch(name -> MemberPaths.isWithin(path, name));
+  }
+
   /** Returns the declared field that holds {@code path}, if a search must find its values. */
   Optional<String> findSearchedField(String path) {
-    if (storedOnlyFields.stream().anyMatch(name -> MemberPaths.isWithin(path, name))) {
+    if (isStoredOnly(path)) {
       return Optional.empty();
     }
     return comparedFields.isEmpty()

@@ -109,6 +109,11 @@ public final class DocumentParser {
     return mapping.hasAnalyzedField();
   }
 
+  /** Returns whether a change of the mapping can leave a document without one of its terms. */
+  public boolean hasProbedCopyTarget() {
+    return mapping.hasProbedCopyTarget();
+  }
+
   /** Returns nothing for a document that is already known to be defective. */
   public List<AnalyzedValue> listAnalyzedValues(Document document) {
     if (document.defectiveField() != null || document.mismatch() != null) {
@@ -313,7 +318,7 @@ public final class DocumentParser {
           recordMiss(comparedName, field);
         }
         // A multi-field may be meant for some values only, as the default keyword one is.
-        for (MappedField multiField : mapping.listProbedMultiFields(field)) {
+        for (MappedField multiField : mapping.listDerivedFields(field)) {
           if (unmatchedPaths.contains(multiField.path())
               && !ignoredPaths.contains(multiField.path())
               && !multiField.mayOmitValue(value)

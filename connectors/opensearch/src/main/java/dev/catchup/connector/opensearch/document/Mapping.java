@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.catchup.connector.opensearch.http.RestClient;
 import dev.catchup.connector.opensearch.metadata.IndexSettings;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -65,6 +66,10 @@ final class Mapping {
   private final Map<String, MappedField> runtimeFieldsByPath = new HashMap<>();
   private final Map<String, List<MappedField>> probedMultiFieldsByPath = new HashMap<>();
   private final Set<String> copyTargetPaths = new HashSet<>();
+
+  /** By the path of a compared field, the probed targets of its {@code copy_to}. */
+  private final Map<String, List<MappedField>> probedTargetsByPath = new HashMap<>();
+
   private final Map<String, String> pathsByProbeName = new HashMap<>();
 
   /** By path, the innermost nested object around each probed field; empty if there is none. */
@@ -107,7 +112,9 @@ final class Mapping {
   private Mapping(JsonNode mappings, DocumentFormat format) {
     this.format = format;
     hasFieldNames = mappings.at("/_field_names/enabled").asBoolean(true);
-    addFields("", mappings, "");
+    Map<String, String> nestedPathsByField = new HashMap<>();
+    addFields("", mappings, "", nestedPathsByField);
+    fieldsByPath.values().forEach(field -> addCopyTargets(field, nestedPathsByField));
     hasFlatField = fieldsByPath.values().stream().anyMatch(MappedField::isFlat);
     listFields("", mappings.path("runtime")).stream()
         .filter(field -> !field.definition().has("script"))
@@ -164,8 +171,16 @@ final class Mapping {
     return paths;
   }
 
-  List<MappedField> listProbedMultiFields(MappedField field) {
-    return probedMultiFieldsByPath.getOrDefault(field.path(), List.of());
+  /** Returns the multi-fields and the targets of {@code copy_to} that get each value too. */
+  List<MappedField> listDerivedFields(MappedField field) {
+    return Stream.of(probedMultiFieldsByPath, probedTargetsByPath)
+        .flatMap(fields -> fields.getOrDefault(field.path(), List.of()).stream())
+        .toList();
+  }
+
+  /** Another field's value satisfies the exists probe of a target, so only its terms tell. */
+  boolean hasProbedCopyTarget() {
+    return !probedTargetsByPath.isEmpty();
   }
 
   /**
@@ -298,8 +313,13 @@ final class Mapping {
   }
 
   private Stream<MappedField> streamAnalyzedFields(MappedField parent) {
-    return Stream.concat(Stream.of(parent), listProbedMultiFields(parent).stream())
-        .filter(field -> nestedPathsByProbe.containsKey(field.path()) && field.isAnalyzed());
+    List<MappedField> targets = probedTargetsByPath.getOrDefault(parent.path(), List.of());
+    return Stream.concat(Stream.of(parent), listDerivedFields(parent).stream())
+        .filter(field -> nestedPathsByProbe.containsKey(field.path()))
+        .filter(
+            field ->
+                field.isAnalyzed()
+                    || (field.getType().equals("keyword") && targets.contains(field)));
   }
 
   /** Returns {@code value} as each probed field at {@code path} analyzes it. */
@@ -309,6 +329,8 @@ final class Mapping {
         // The index holds the original text of a fraction, which parsing has lost.
         .filter(_ -> !value.isNull() && !value.isFloatingPointNumber())
         .filter(field -> !field.exceedsLengthLimit(value))
+        // No term query finds the empty string in this type, and a normalizer may trim spaces.
+        .filter(field -> !field.getType().equals("wildcard") || !value.asString().isBlank())
         .map(
             field ->
                 new AnalyzedValue(
@@ -352,9 +374,11 @@ final class Mapping {
         .findFirst();
   }
 
-  private void addFields(String prefix, JsonNode parent, String nestedPath) {
+  private void addFields(
+      String prefix, JsonNode parent, String nestedPath, Map<String, String> nestedPathsByField) {
     for (MappedField field : listFields(prefix, parent.path("properties"))) {
       fieldsByPath.put(field.path(), field);
+      nestedPathsByField.put(field.path(), nestedPath);
       field.definition().path("copy_to").forEach(path -> copyTargetPaths.add(path.asString()));
       if (canProbe(field)) {
         nestedPathsByProbe.put(field.path(), nestedPath);
@@ -371,7 +395,23 @@ final class Mapping {
         addFields(
             field.path() + ".",
             field.definition(),
-            field.getType().equals("nested") ? field.path() : nestedPath);
+            field.getType().equals("nested") ? field.path() : nestedPath,
+            nestedPathsByField);
+      }
+    }
+  }
+
+  /** A target is in no {@code _source}, so no view declares it. */
+  private void addCopyTargets(MappedField field, Map<String, String> nestedPathsByField) {
+    if (!SCALAR_TYPES.contains(field.getType())
+        || format.findSearchedField(field.path()).isEmpty()) {
+      return;
+    }
+    for (JsonNode path : field.definition().path("copy_to")) {
+      MappedField target = fieldsByPath.get(path.asString());
+      if (target != null && hasProbe(target) && !format.isStoredOnly(target.path())) {
+        probedTargetsByPath.computeIfAbsent(field.path(), _ -> new ArrayList<>()).add(target);
+        nestedPathsByProbe.put(target.path(), nestedPathsByField.getOrDefault(target.path(), ""));
       }
     }
   }
@@ -399,10 +439,13 @@ final class Mapping {
   }
 
   private boolean canProbe(MappedField field) {
+    return hasProbe(field) && format.findSearchedField(field.path()).isPresent();
+  }
+
+  private static boolean hasProbe(MappedField field) {
     return PROBED_TYPES.contains(field.getType())
         && field.isSearchable()
         // An exists query would take the name for a pattern, and has no escape character.
-        && !field.path().contains("*")
-        && format.findSearchedField(field.path()).isPresent();
+        && !field.path().contains("*");
   }
 }

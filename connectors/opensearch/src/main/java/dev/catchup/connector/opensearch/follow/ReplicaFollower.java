@@ -194,6 +194,10 @@ final class ReplicaFollower {
       requestFullComparison();
       throw e;
     } finally {
+      // The documents of a first read may be older than a copy_to.
+      if (definitionHashes.isEmpty() && snapshot.hasUsedCopyTarget() && termAudit.isComplete()) {
+        termAudit.setProgress(new TermAudit.Progress(TermAudit.State.UNVERIFIED));
+      }
       definitionHashes.addAll(snapshot.hashUsedDefinitions());
     }
   }

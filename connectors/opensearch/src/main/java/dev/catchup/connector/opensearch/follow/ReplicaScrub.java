@@ -76,9 +76,9 @@ final class ReplicaScrub implements ScrubQueue.Task {
                 shard.getScope(),
                 MAX_TERM_BYTE_COUNT / Math.max(1, replicaCount));
         Path directory = localFiles.findDirectory(replica.getStats()).orElse(null);
+        scrub.compareMapping(client);
         if (directory != null) {
           scrub.hasLocalFiles = true;
-          scrub.compareMapping(client);
           tasks.addAll(FileVerifier.listTasks(directory, scrub.damagedFiles::add));
         }
         tasks.add(scrub);
@@ -157,9 +157,12 @@ final class ReplicaScrub implements ScrubQueue.Task {
 
   private void compareMapping(RestClient client) throws IOException {
     outdatedHashes.addAll(replica.getDefinitionHashes());
-    presentHashes =
-        DocumentParser.fetchMapping(client, scope.settings(), scope.format()).hashDefinitions();
+    DocumentParser parser = DocumentParser.fetchMapping(client, scope.settings(), scope.format());
+    presentHashes = parser.hashDefinitions();
     outdatedHashes.removeAll(presentHashes);
+    if (!outdatedHashes.isEmpty() && parser.hasProbedCopyTarget()) {
+      replica.getTermAudit().requestFullCheck();
+    }
   }
 
   /** Retires the follower if a document has changed without a new sequence number. */

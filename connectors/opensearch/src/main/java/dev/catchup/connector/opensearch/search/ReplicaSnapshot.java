@@ -240,6 +240,11 @@ public final class ReplicaSnapshot implements AutoCloseable {
     return parser == null ? Set.of() : parser.hashDefinitions();
   }
 
+  /** See {@link DocumentParser#hasProbedCopyTarget}; false if no document was read. */
+  public synchronized boolean hasUsedCopyTarget() {
+    return parser != null && parser.hasProbedCopyTarget();
+  }
+
   /** Reads the mapping after the point in time, so that it has every dynamically mapped field. */
   private synchronized DocumentParser getParser() throws IOException {
     if (parser == null) {
