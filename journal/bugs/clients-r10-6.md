@@ -2,8 +2,8 @@
 
 - IDs: clients-r10-6
 - Severity: B
-- Status: open
-- Test: none
+- Status: fixed
+- Test: `SchemaStructureTest.decodesJsonSchema`, `RegistryFormatTest.findsTypeAndDefaultInEachStructureOfJsonSchema`
 - Cases: `json-schema-structures`
 
 Found by a model-run test of b0a39f4a, as further triggers of the kind of field-r7-11. 04327ffc has it too.
@@ -13,3 +13,5 @@ Found by a model-run test of b0a39f4a, as further triggers of the kind of field-
 - **Promise:** `docs/connectors/kafka.md`: a value with a schema is decoded; P2.
 - **Repeats:** Each structure once by itself, and once all but `patternProperties` together. The control, with a JSON pointer, passes.
 - **Cause (read):** `JsonSchemaDecoder.Converter` skips these keywords.
+
+**Fix.** That of [field-r7-11](field-r7-11.md), which was written meanwhile, covers all but a `type` with several entries. Such a schema now has the type that its keywords imply, for the values that fit it.

@@ -24,8 +24,8 @@ JSON_SCHEMA_COLUMNS = {
     "common_and_branch": ({"type": "object", "properties": {"n": {}}, "oneOf": [{"properties": {"b": {}}}, {"properties": {"a": DATE}}]},
                           {"n": 1, "a": DAY_COUNT}, {"n": 1, "a": DAY}),
 }
+FIXED_UUID = ({"type": "fixed", "name": "Token", "size": 16, "logicalType": "uuid"}, [UUID.bytes], str(UUID))
 AVRO_COLUMNS = {
-    "fixed_uuid": ({"type": "fixed", "name": "Token", "size": 16, "logicalType": "uuid"}, [UUID.bytes], str(UUID)),
     "big_decimal": ({"type": "bytes", "logicalType": "big-decimal"}, [3, 1, b"\x0f", 1], 1.5),
     "own_connect_name": ({"type": "int", "logicalType": "date", "connect.name": "shop.Day"}, [DAY_COUNT], DAY),
     # Avro's specification ignores a logical type that does not fit its base type.
@@ -54,7 +54,7 @@ def check_json_schema_structures(case, columns=JSON_SCHEMA_COLUMNS):
     audit_record(case, options, encode_avro(1, json.dumps({name: column[1] for name, column in columns.items()}).encode()), columns)
 
 
-@register_case(control={"columns": {"date": ({"type": "int", "logicalType": "date"}, [DAY_COUNT], DAY)}})
+@register_case(avro_fixed_uuid={"columns": {"token": FIXED_UUID}}, control={"columns": {"date": ({"type": "int", "logicalType": "date"}, [DAY_COUNT], DAY)}})
 def check_avro_logical_types(case, columns=AVRO_COLUMNS):
     """clients-r10-7: an index holds the value that Avro's specification gives each column."""
     options = start_registry(case, {"type": "record", "name": "Item", "fields": [{"name": name, "type": column[0]} for name, column in columns.items()]})

@@ -31,6 +31,7 @@ final class AvroDecoder implements SchemaDecoder {
   private static final Map<String, String> NAMES_BY_LOGICAL_TYPE =
       Map.ofEntries(
           Map.entry("decimal", "org.apache.kafka.connect.data.Decimal"),
+          Map.entry("big-decimal", ValueDecoder.BIG_DECIMAL_TYPE_NAME),
           Map.entry("date", "io.debezium.time.Date"),
           Map.entry("time-millis", "io.debezium.time.Time"),
           Map.entry("time-micros", "io.debezium.time.MicroTime"),
@@ -145,8 +146,7 @@ final class AvroDecoder implements SchemaDecoder {
         "name",
         ValueDecoder.isBuiltInType(name)
             ? name
-            : NAMES_BY_LOGICAL_TYPE.getOrDefault(
-                String.valueOf(schema.getProp("logicalType")), name));
+            : NAMES_BY_LOGICAL_TYPE.getOrDefault(findLogicalType(schema), name));
     ObjectNode parameters =
         converted
             .putObject("parameters")
@@ -169,6 +169,18 @@ final class AvroDecoder implements SchemaDecoder {
       default -> converted.put("type", schema.getType().getName());
     }
     return converted;
+  }
+
+  /** Returns an empty string if it does not fit the base type; Avro then ignores it. */
+  private static String findLogicalType(Schema schema) {
+    String name = Objects.requireNonNullElse(schema.getProp("logicalType"), "");
+    boolean fitsBaseType =
+        switch (schema.getType()) {
+          case BYTES, FIXED -> name.endsWith("decimal");
+          case INT, LONG -> !name.endsWith("decimal");
+          default -> false;
+        };
+    return fitsBaseType ? name : "";
   }
 
   private static ArrayNode convertFields(

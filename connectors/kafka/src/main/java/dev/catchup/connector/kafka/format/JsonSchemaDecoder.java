@@ -191,7 +191,7 @@ final class JsonSchemaDecoder implements SchemaDecoder {
         }
         default -> {}
       }
-      if (type.isMissingNode() && converted.has("type")) {
+      if (findOnlyType(type).isEmpty() && converted.has("type")) {
         converted.put("isUntyped", true); // Its value need not have the implied type.
       }
     }
@@ -214,15 +214,15 @@ final class JsonSchemaDecoder implements SchemaDecoder {
       }
     }
 
-    /** A schema need not state the type that its keywords imply. */
+    /** A schema need not state the type that its keywords imply, and may allow others too. */
     private static String findType(JsonNode schema) {
       boolean hasMembers = schema.has("properties") || schema.has("patternProperties");
-      if (!schema.has("type")) {
+      String type = findOnlyType(schema.path("type"));
+      if (type.isEmpty()) {
         return hasMembers || schema.path("additionalProperties").isObject()
             ? "object"
             : schema.has("items") || schema.has("prefixItems") ? "array" : "";
       }
-      String type = findOnlyType(schema.path("type"));
       boolean isMap = !hasMembers && schema.path("additionalProperties").isObject();
       return type.equals("object") && isMap ? "map" : type;
     }

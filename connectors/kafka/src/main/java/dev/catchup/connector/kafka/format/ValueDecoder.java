@@ -1,8 +1,10 @@
 package dev.catchup.connector.kafka.format;
 
+import com.google.protobuf.CodedInputStream;
 import dev.catchup.connector.support.value.CanonicalFloat;
 import dev.catchup.spi.JsonNull;
 import dev.catchup.spi.Options;
+import java.io.IOException;
 import java.time.DateTimeException;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -28,6 +30,9 @@ import tools.jackson.databind.util.RawValue;
  * the same value. A value without a schema, or of an unknown logical type, keeps its base type.
  */
 final class ValueDecoder {
+  /** Stands for Avro's {@code big-decimal}, which Kafka Connect lacks. */
+  static final String BIG_DECIMAL_TYPE_NAME = "org.apache.avro.BigDecimal";
+
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final String DEBEZIUM_DATA = "io.debezium.data.";
   private static final String JSON_TYPE_NAME = DEBEZIUM_DATA + "Json";
@@ -176,6 +181,7 @@ final class ValueDecoder {
               : decodeDecimal(payload, value.getParameter("scale").asInt(), budget);
       case DEBEZIUM_DATA + "VariableScaleDecimal" ->
           decodeDecimal(payload.required("value"), payload.required("scale").intValue(), budget);
+      case BIG_DECIMAL_TYPE_NAME -> decodeBigDecimal(payload.binaryValue(), budget);
       case JSON_TYPE_NAME -> decodeJson(payload);
       case DEBEZIUM_DATA + "Bits" ->
           NODES.stringNode(
@@ -192,6 +198,20 @@ final class ValueDecoder {
     JsonNode decimal = NumberText.decodeDecimal(unscaledBytes, scale);
     budget.addDigits(Math.abs(scale));
     return decimal;
+  }
+
+  /**
+   * {@code bytes} has the unscaled bytes and then the scale, with the varints of both Avro and
+   * Protobuf.
+   */
+  private static JsonNode decodeBigDecimal(byte[] bytes, ExpansionBudget budget) {
+    CodedInputStream input = CodedInputStream.newInstance(bytes);
+    try {
+      byte[] unscaledBytes = input.readRawBytes(input.readSInt32());
+      return decodeDecimal(NODES.binaryNode(unscaledBytes), input.readSInt32(), budget);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("the big-decimal is truncated", e);
+    }
   }
 
   private static JsonNode decodeBaseType(Message value, ExpansionBudget budget) {

@@ -245,6 +245,7 @@ class RegistryFormatTest {
           'properties': {'a': {'properties': {'b': {DAY}}}} | {'a':5} | {'a':5}
           'allOf': [{'properties': {'a': {DAY}}}, {'properties': {'b': {DAY}}}] | {'a':1,'b':2} | {'a':'1970-01-02','b':'1970-01-03'}
           'oneOf': [{'properties': {'k': {'const': 1}, 'a': {}}}, {'properties': {'k': {'const': 2}, 'a': {DAY}}}] | {'k':2,'a':1} | {'k':2,'a':'1970-01-02'}
+          'additionalProperties': {'type': ['array', 'string'], 'items': {DAY}} | {'a':[1],'b':'x'} | {'a':['1970-01-02'],'b':'x'}
           """)
   void findsTypeAndDefaultInEachStructureOfJsonSchema(
       String keywords, String record, String expectedDocument) throws IOException {

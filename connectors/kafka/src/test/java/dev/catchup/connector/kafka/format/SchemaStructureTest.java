@@ -109,6 +109,28 @@ class SchemaStructureTest {
     assertDocument(HexFormat.of().parseHex(hex), record);
   }
 
+  /** Avro ignores a logical type that does not fit its base type. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'type': 'bytes', 'logicalType': 'big-decimal'              | 080400e104   | {'a':2.25}
+          'type': 'string', 'logicalType': 'date'                    | 0278         | {'a':'x'}
+          'type': 'string', 'logicalType': 'decimal', 'precision': 4 | 0832333435   | {'a':'2345'}
+          """)
+  void decodesAvroByLogicalAndBaseType(String type, String hex, String record) throws IOException {
+    registerSchemas(
+        "AVRO",
+        "{'type': 'record', 'name': 'Row', 'fields': [{'name': 'a', 'type': {%s}}]}"
+            .formatted(type),
+        "x.Other",
+        "{'type': 'record', 'name': 'x.Other', 'fields': []}");
+
+    assertDocument(HexFormat.of().parseHex(hex), record);
+  }
+
   /** The schema imports a message {@code x.Other}, whose field {@code b} is a date. */
   @ParameterizedTest
   @CsvSource(
