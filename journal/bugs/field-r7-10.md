@@ -1,9 +1,9 @@
-# field-r7-10: A date that is overwritten with its day count is a `configuration_mismatch` instead of `MISSING`
+# field-r7-10: A date that a copy already has as its day count when the source agent starts is a `configuration_mismatch` instead of `MISSING`
 
 - IDs: field-r7-10
 - Severity: C
 - Status: open, partly fixed
-- Test: `TopicVerdictTest.findsEncodedValueThatReplacesVerifiedOne`
+- Test: `TopicVerdictTest.findsEncodedValueThatReplacesVerifiedOne`, `EncodedValueTest`
 - Cases: none
 
 Found by a model-run test of 04327ffc.
@@ -16,5 +16,7 @@ Found by a model-run test of 04327ffc.
 
 **Fix.** The converter's encoding explains no record at or below a position that this source agent has verified in the view.
 
-**What remains.** A record that is written in the encoded form at once, or found so after a restart of the source agent, is still a `configuration_mismatch`.
-Telling that apart needs a second record that holds the same field decoded.
+Nor does it explain a new record once a verified one has the decoded form (`SystematicFormCheck`). That costs up to eight fetches for each new verified position beside such a record, until one refutes the encoding.
+
+**What remains.** A record that is already encoded when the source agent starts is still a `configuration_mismatch`. The sample of verified records was built for that too, and failed its test:
+the undecidable key keeps the view-shard from getting any verified position. It needs the copy agent's statement that a sampled key is correct.

@@ -82,6 +82,7 @@ final class AlternativeCheck {
   private final int projectionIndex;
   private final long hashSeed;
   private final SurplusRowCheck surplusRows;
+  private final SystematicFormCheck systematicForms;
   private int remainingSampleCount;
   private long refillNanos = System.nanoTime();
   private @Nullable Problem problem;
@@ -92,6 +93,7 @@ final class AlternativeCheck {
     this.projectionIndex = projectionIndex;
     this.hashSeed = hashSeed;
     surplusRows = new SurplusRowCheck(projection, projectionIndex, hashSeed);
+    systematicForms = new SystematicFormCheck(projection, projectionIndex, hashSeed);
   }
 
   /** Does not block. */
@@ -276,11 +278,16 @@ final class AlternativeCheck {
               .fingerprints();
       if (fingerprints != null
           && fingerprints[0] == fingerprint
-          && !(wasVerified && alternative.isSystematic())) {
+          && !(alternative.isSystematic() && (wasVerified || isRefuted(target, alternative)))) {
         return Optional.of(alternative.explanation());
       }
     }
     return Optional.empty();
+  }
+
+  private boolean isRefuted(Target target, AlternativeDocument form) throws IOException {
+    return servers.getSource(target.shard().getId().number()) instanceof AlternativeLookup lookup
+        && systematicForms.isRefuted(form, lookup, target.shard(), target.verifiedPosition());
   }
 
   private Optional<String> findStorageEffect(
