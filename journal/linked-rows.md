@@ -74,3 +74,19 @@ when the copy runs out of the first (7 of 1,200 seeds), and that a parked pendin
 
 **Limits.** A subscriber's position is known from its first transaction after the agent's start. `RepeatedRows` may miss a row that occurs twice, millions of rows apart.
 [The review of `KeylessChecker`](test-review-keyless.md) has the rules for a new snapshot.
+
+## Rows that take each other's keys
+
+`LinkedRows` had asked only whether the copy has any record under another key of the row. In a list that is reordered, it has another row's ([record-r10-5](bugs/record-r10-5.md)).
+
+- A record stands for a row only if it has the content of one of that row's versions under that key. A key whose record is a later row's is checked like an absent one.
+- Rows may have equal content, so rows and records are matched, by augmenting paths. The matching holds until the cursor or a record changes.
+- Rows that are ahead of the cursor are matched first. If no path exists, the key is valid only until the latest insert of a row on the way.
+- A gap follows its row from the position at which it was reported, since its key may have another row by now. Among equal rows the absence has no identity,
+  so a finding may pass to any absent row that competes with its own.
+
+**Wrong guesses,** each shown by the property in `ReusedKeyTest`. A search for each key by itself let two rows use one free record, and verified past the loss. So did a gap that was parked
+while it relied on another key's record. A row that took a record under an earlier key displaced one that was ahead, which gave two findings for one loss. Offering a finding only to new gaps closed it.
+
+**Cost.** A table without such updates pays one store per write. With them, a record that is ahead of the cursor costs one more walk of its key's versions, and a search ends after 16,384 versions.
+A search that ends there proves no repair, but does not limit the verified position. With equal content, a gap's age may restart while the absence passes between rows.

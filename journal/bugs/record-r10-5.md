@@ -2,9 +2,9 @@
 
 - IDs: record-r10-5
 - Severity: A
-- Status: open
-- Test: none yet
-- Cases: `lost-row-takes-held-key`, `lost-row-under-rotating-keys`
+- Status: fixed
+- Test: `ReusedKeyTest`
+- Cases: none
 
 Found by a model-run test of 18d487a9.
 
@@ -13,3 +13,5 @@ Found by a model-run test of 18d487a9.
 - **Promise:** P1, P2, P4: the copy must hold the row under one of its keys, and a finding follows it to the new one
 - **Repeats (failed/run; controls passed/run):** 1/1 for each case, and 3 of 3 losses under random writes; 2/2
 - **Cause:** Read. `LinkedRows` asks only whether the copy has any record under a later or earlier key of the row, and not whether that record is this row
+
+**Fix.** A record stands for one row, and only for one whose content it has: see [reused keys](../linked-rows.md#rows-that-take-each-others-keys), which has the cost.

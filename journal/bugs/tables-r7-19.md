@@ -3,7 +3,7 @@
 - IDs: tables-r7-19
 - Severity: C
 - Status: fixed
-- Test: `JoinSimulationTest.findsForeignElementWhileAnotherOneComesAndGoes`, `CellEvaluatorTest.excusesBothArraysOfAMoveUntilItsPosition`
+- Test: `JoinSimulationTest.findsForeignElementWhileAnotherOneComesAndGoes`, `ForeignElementTest`, `CellEvaluatorTest.excusesBothArraysOfAMoveUntilItsPosition`
 - Cases: none
 
 Found by a model-run test of 04327ffc.
@@ -23,5 +23,4 @@ one field, unless they show that its rows hold no arrays (`CellSet.hasOnlyScalar
 
 **Rejected.** Keeping the position at which a foreign value was first seen would confirm those elements of arrays, and a failover would lose it.
 
-**Cost.** One pass over the cells of a judged collection. A foreign value is still `record_overdue` while rows that are older than the history keep leaving its collection,
-at least once per `gap_timeout`, or if the collection has no current value.
+**Cost.** One pass over the cells of a judged collection. A narrower trigger remains as [joins-r10-1](joins-r10-1.md).

@@ -39,6 +39,7 @@ final class KeyStateCodec {
             .setKeyLimit(request.keyLimit())
             .setPassedPosition(request.passedPosition())
             .setHasOnlyFindings(request.hasOnlyFindings())
+            .setIsKeyless(request.isKeyless())
             .setIsWatermarkExact(request.isWatermarkExact());
     if (request.maxVerifiedPosition() != Positions.MAX) {
       proto.setMaxVerifiedPosition(request.maxVerifiedPosition());
@@ -68,6 +69,7 @@ final class KeyStateCodec {
             : Positions.MAX,
         proto.hasListedPosition() ? proto.getListedPosition() : Positions.MAX,
         proto.getPassedPosition(),
+        proto.getIsKeyless(),
         proto.getIsWatermarkExact(),
         proto.getHasOnlyFindings());
   }

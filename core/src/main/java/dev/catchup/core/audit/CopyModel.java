@@ -82,7 +82,7 @@ final class CopyModel {
     this.projection = projection;
     history = source.getHistory();
     stableKeys = new StableKeys(source, deviations);
-    rows = new LinkedRows(source, projection, this::holdsRecord);
+    rows = new LinkedRows(source, projection, deviations, deferredEntries, () -> nextEntry);
     cursor = Math.max(position, source.getHistoryFloor());
     nextEntry = history.findIndexAbove(cursor);
   }
@@ -234,21 +234,6 @@ final class CopyModel {
     return deferredEntries.removeEntry(version.entryIndex())
         ? createLateDeviation(version.entryIndex())
         : createState(key, version);
-  }
-
-  /** Returns whether the copy has a record of {@code key}; unlike {@link #getState}, it is pure. */
-  boolean holdsRecord(KeyId key) {
-    Deviation deviation = deviations.peekDeviation(key);
-    if (deviation != null) {
-      return deviation.heldFingerprint != ABSENT;
-    }
-    SourceVersion version = source.getLatestVersion(key, projection);
-    while (version.entryIndex() >= nextEntry) {
-      version = source.getReplacedVersion(version.entryIndex(), projection);
-    }
-    return deferredEntries.containsEntry(version.entryIndex())
-        ? history.getPreviousFingerprint(version.entryIndex(), projection) != ABSENT
-        : version.fingerprint() != ABSENT;
   }
 
   /** Returns a detached state of {@code key} with a current {@code validUntil}; changes nothing. */
@@ -483,6 +468,7 @@ final class CopyModel {
 
   private void replaceRecord(
       KeyId key, long oldPosition, long oldFingerprint, long position, long fingerprint) {
+    rows.invalidateMatching();
     digests.replaceRecord(
         key.high(),
         key.low(),

@@ -61,8 +61,14 @@ final class Deviation {
   /** Whether the copy holds the cursor's row under none of the keys that updates have given it. */
   boolean isRowAbsent;
 
-  /** An update above the cursor gives the absent row another key. */
+  /** An entry above the cursor takes the row from this key, and the key has no record of it. */
   boolean hasLaterKey;
+
+  /** Whether the search for a record of its row has ended at its limit. */
+  boolean isRowUnknown;
+
+  /** Whether its row has, or competes for, the record of another key. */
+  boolean needsOtherRecord;
 
   /** Whether the held record is not the version at an exact watermark, whatever else it equals. */
   boolean isRefuted;
@@ -180,6 +186,7 @@ final class Deviation {
       omittedNanos = NOT_OMITTED;
       cellsValidUntil = Positions.NONE;
       inheritedValidUntil = Positions.MAX;
+      isRowAbsent = false;
     }
     heldPosition = position;
     heldFingerprint = fingerprint;

@@ -6,6 +6,7 @@ import dev.catchup.core.audit.KeyReporter.SentState;
 import dev.catchup.core.report.GapKind;
 import dev.catchup.core.round.KeyReport.GapMove;
 import dev.catchup.core.round.KeyState;
+import dev.catchup.core.source.ChangeHistory;
 import dev.catchup.core.source.SourceShard;
 import dev.catchup.core.source.SourceVersion;
 import dev.catchup.spi.KeyId;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,16 +47,24 @@ final class GapSuccession {
   /** Bounds the keys on either side of {@link #offerReportedKeys}, for each row. */
   private static final int MAX_OFFER_COUNT = 32;
 
+  /** Bounds {@link #listPendingRows}. */
+  private static final int MAX_PENDING_ENTRY_COUNT = 1 << 16;
+
   private final SourceShard source;
   private final int projection;
   private final CopyModel model;
   private final boolean isExact;
+  private final long watermark;
   private final long lastWatermark;
-  private final Map<KeyId, KeyId> earlierKeys = new HashMap<>();
-  private final Set<KeyId> linkedSuccessors = new HashSet<>();
+  private final Map<KeyId, List<KeyId>> presentKeysByKey = new LinkedHashMap<>();
+  private final Set<KeyId> newAbsentRows = new HashSet<>();
+
+  /** The ended gaps that any absent row may continue. */
+  private final Set<KeyId> ambiguousKeys = new HashSet<>();
+
   private final Map<Long, EqualRows> rowsById = new HashMap<>();
 
-  /** Requested keys that neither side has now, so that any gap may continue theirs. */
+  /** Requested keys whose rows or latest changes are unknown, so any gap may continue theirs. */
   private final List<KeyId> unknownKeys = new ArrayList<>();
 
   /** Only under an exact watermark; see {@link #moveRemainingAbsences}. */
@@ -64,6 +74,7 @@ final class GapSuccession {
   private final List<GapMove> moves = new ArrayList<>();
   private final Set<KeyId> movedKeys = new HashSet<>();
   private long lowestEndedValidUntil = Positions.MAX;
+  private @Nullable Set<Long> pendingRows;
 
   GapSuccession(KeyEvaluator evaluator, CopyModel model) {
     this.model = model;
@@ -71,23 +82,41 @@ final class GapSuccession {
     projection = evaluator.policy().projection();
     isExact = evaluator.isWatermarkExact();
     // Below the history, the last round could not compare the numbers of equal rows.
-    long watermark = model.getStableKeys().getLastWatermark();
-    lastWatermark = watermark < source.getSnapshotPosition() ? Positions.NONE : watermark;
+    long previous = model.getStableKeys().getLastWatermark();
+    lastWatermark = previous < source.getSnapshotPosition() ? Positions.NONE : previous;
+    watermark = evaluator.watermark();
   }
 
   /** Returns whether a gap in {@code state} can pass to another key. */
   static boolean canMove(KeyState state) {
-    return state.isAbsent() || state.kind() == GapKind.UNEXPECTED;
+    return state.kind() == GapKind.ABSENT || state.kind() == GapKind.UNEXPECTED;
   }
 
   /**
-   * Returns whether the gap of a correct key may have passed to an equal row by entries that the
-   * history lacks. The first round that is within the history can tell.
+   * Returns whether the gap of a correct key of a table without a key may have passed to an equal
+   * row, by entries that the copy may have applied: those that the history lacks, and those above a
+   * watermark that is not exact.
    */
-  boolean mayHaveMovedUnseen(KeyId key, long watermark) {
-    return watermark < source.getHistoryFloor()
-        && model.countDeviations() > 0
-        && parseKey(key).isPresent();
+  boolean mayHaveMovedUnseen(KeyId key, SentState sent) {
+    if (watermark < source.getHistoryFloor()) {
+      return model.countDeviations() > 0;
+    }
+    if (isExact) {
+      return false;
+    }
+    pendingRows = pendingRows == null ? listPendingRows() : pendingRows;
+    return pendingRows.contains(
+        sent.rowFingerprint == ABSENT ? findFingerprint(key) : sent.rowFingerprint);
+  }
+
+  /** Takes a key that may have been reported absent, and is correct now. */
+  void followRow(KeyId key, SentState sent) {
+    if (source.getHistory().hasKeyUpdates()) {
+      presentKeysByKey.put(key, model.getRows().listPresentKeys(key, sent.rowPosition));
+      if (sent.mayLackOtherRow) {
+        ambiguousKeys.add(key);
+      }
+    }
   }
 
   /** Takes a key that may have been reported absent or extra, and has no deviation now. */
@@ -96,17 +125,15 @@ final class GapSuccession {
     if (isExact && (sent.state == null || sent.state.isAbsent())) {
       endedAbsences.add(key);
     }
-    KeyId presentKey = model.getRows().findPresentKey(key, model.getCursor());
-    if (presentKey != null && !model.holdsRecord(presentKey)) {
-      earlierKeys.put(presentKey, key);
-    }
+    followRow(key, sent);
     EqualRows rows =
         findRowId(key, sent.rowFingerprint == ABSENT ? findFingerprint(key) : sent.rowFingerprint)
             .map(id -> rowsById.computeIfAbsent(id, _ -> new EqualRows()))
             .orElse(null);
-    if (rows == null && isExact && unknownKeys.size() < MAX_OFFER_COUNT) {
+    if ((rows == null || sent.wasUnproven) && isExact && unknownKeys.size() < MAX_OFFER_COUNT) {
       unknownKeys.add(key);
-    } else if (rows != null) {
+    }
+    if (rows != null) {
       rows.predecessors.add(key);
       rows.validUntil = Math.min(rows.validUntil, sent.gapValidUntil);
       rows.kind = sent.state == null ? rows.kind : sent.state.kind();
@@ -118,8 +145,8 @@ final class GapSuccession {
 
   /** Takes a key that is newly absent or extra; returns whether its validity was limited. */
   boolean addSuccessor(Deviation key, GapKind kind) {
-    if (key.isRowAbsent && earlierKeys.containsKey(key.key)) {
-      linkedSuccessors.add(key.key);
+    if (key.isRowAbsent) {
+      newAbsentRows.add(key.key);
     }
     if (isExact && kind == GapKind.ABSENT && !endedAbsences.isEmpty()) {
       newAbsences.add(key.key);
@@ -161,14 +188,52 @@ final class GapSuccession {
             && rowsById.values().stream().anyMatch(rows -> !rows.requestedKeys.isEmpty()))) {
       offerReportedKeys(sentStates);
     }
-    earlierKeys.forEach(
-        (presentKey, earlierKey) -> {
-          if (isIncorrect(sentStates.get(presentKey))) {
-            addMove(earlierKey, presentKey, linkedSuccessors.contains(presentKey));
-          }
-        });
+    moveLinkedRows(sentStates);
     moveRemainingAbsences();
     return moves;
+  }
+
+  private void moveLinkedRows(Map<KeyId, SentState> sentStates) {
+    presentKeysByKey.forEach(
+        (key, presentKeys) -> {
+          for (KeyId presentKey : presentKeys) {
+            if (newAbsentRows.contains(presentKey) && !movedKeys.contains(presentKey)) {
+              addMove(key, presentKey, true);
+            } else if (isIncorrect(sentStates.get(presentKey))) {
+              moves.add(new GapMove(key, presentKey, false));
+              ambiguousKeys.add(key);
+            }
+          }
+        });
+    // A finding also follows an absence that passes to another row: one with equal content, or the
+    // lost one whose key its own row has taken. Only the gap table knows which keys have one.
+    sentStates.entrySet().stream()
+        .limit(isExact || presentKeysByKey.isEmpty() ? 0 : MAX_OFFER_COUNT)
+        .filter(to -> isAbsence(to.getValue()))
+        .forEach(
+            to ->
+                presentKeysByKey.keySet().stream()
+                    .filter(key -> to.getValue().mayLackOtherRow || ambiguousKeys.contains(key))
+                    .limit(MAX_OFFER_COUNT)
+                    .forEach(key -> moves.add(new GapMove(key, to.getKey(), false))));
+  }
+
+  private static boolean isAbsence(SentState sent) {
+    return sent.state != null && isIncorrect(sent) && sent.state.kind() == GapKind.ABSENT;
+  }
+
+  /** Returns the contents that the first entries above the watermark add or remove. */
+  private Set<Long> listPendingRows() {
+    ChangeHistory history = source.getHistory();
+    long firstEntry = history.findIndexAbove(watermark);
+    long endEntry = Math.min(history.getEndIndex(), firstEntry + MAX_PENDING_ENTRY_COUNT);
+    Set<Long> fingerprints = new HashSet<>();
+    for (long entry = firstEntry; entry < endEntry; entry++) {
+      fingerprints.add(history.getFingerprint(entry, projection));
+      fingerprints.add(history.getPreviousFingerprint(entry, projection));
+    }
+    fingerprints.remove(ABSENT);
+    return fingerprints;
   }
 
   /**

@@ -112,7 +112,7 @@ record KeyEvaluator(
                     && key.isRowAbsent
                     && (key.hasLaterKey || due.fingerprint() == ABSENT))
             | Trait.REMOVED.getMaskIf(wasRemoved)
-            | Trait.UNKNOWN_VERSION.getMaskIf(mayBeUnknownVersion(key))
+            | Trait.UNKNOWN_VERSION.getMaskIf(mayBeUnknownVersion(key) || holdsOtherRow(key))
             | Trait.AT_REST.getMaskIf(isAtRest(latest))
             | Trait.UNWRITTEN.getMaskIf(!latest.isWritten()));
   }
@@ -188,6 +188,7 @@ record KeyEvaluator(
   boolean isStable(Deviation key, KeyState state) {
     JoinState join = state.join();
     return state.type() == KeyState.Type.INCORRECT
+        && !key.needsOtherRecord
         && (join == null || (join.isJudged() && join.unexplainedPosition() <= watermark))
         && !state.hasTrait(Trait.LATER_WRITE)
         && !state.hasTrait(Trait.LOG_UNSEARCHED)
@@ -211,6 +212,7 @@ record KeyEvaluator(
         && key.getJudgement() == null
         // The copy may lose the row under an earlier key, which does not touch this one.
         && !(key.heldFingerprint == ABSENT && source.getHistory().hasKeyUpdates())
+        && !key.needsOtherRecord
         && !expiry.hasTtl()
         && source.getHistoryFloor() <= watermark;
   }
@@ -321,7 +323,12 @@ record KeyEvaluator(
   }
 
   private boolean isUnexplainedContent(Deviation key) {
-    return key.heldFingerprint != ABSENT && !isOlderVersion(key);
+    return key.heldFingerprint != ABSENT && !key.isRowAbsent && !isOlderVersion(key);
+  }
+
+  /** The record is of a row that takes the key later, so it is no damage. */
+  private static boolean holdsOtherRow(Deviation key) {
+    return key.isRowAbsent && key.heldFingerprint != ABSENT;
   }
 
   private boolean isOlderVersion(Deviation key) {
@@ -365,7 +372,7 @@ record KeyEvaluator(
   }
 
   private GapKind classifyGap(Deviation key, SourceVersion expected, boolean isOlderVersion) {
-    if (key.heldFingerprint == ABSENT) {
+    if (key.heldFingerprint == ABSENT || key.isRowAbsent) {
       return GapKind.ABSENT;
     }
     if (expected.fingerprint() == ABSENT) {

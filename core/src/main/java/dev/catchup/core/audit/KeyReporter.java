@@ -43,6 +43,25 @@ final class KeyReporter {
     /** See {@link Deviation#getRowFingerprint}; ABSENT until this session has evaluated the key. */
     long rowFingerprint = ABSENT;
 
+    /** That of the cursor's version when the key was last reported, or NONE. */
+    long rowPosition = Positions.NONE;
+
+    /**
+     * Whether the absent row may be another with equal content, for all that this session knows.
+     */
+    boolean mayLackOtherRow = true;
+
+    /** Whether a round has found the key correct, but not shown its gap repaired. */
+    boolean wasUnproven;
+
+    /** Keeps what {@link GapSuccession} needs once the gap of {@code key} has ended. */
+    void recordRow(Deviation key, KeyState reported) {
+      gapValidUntil = GapSuccession.canMove(reported) ? reported.validUntil() : Positions.MAX;
+      rowFingerprint = key.getRowFingerprint();
+      rowPosition = key.cursorVersion.position();
+      mayLackOtherRow = key.isRowAbsent && key.needsOtherRecord;
+    }
+
     /** Returns whether the key was incorrect in a way that no lag explains. */
     boolean isDamaged() {
       return state != null
@@ -200,9 +219,12 @@ final class KeyReporter {
 
   long findVerifiedPosition(long head) {
     long limit = Math.min(Math.min(head, lowestValidUntil), model.getMaxVerifiedPosition());
-    if (request.isWatermarkExact()) {
+    // Pending entries of equal rows explain a wrong number of them as well as progress.
+    if (request.isKeyless()) {
       long floor = evaluator.source().getHistoryFloor();
-      if (evaluator.watermark() < floor && model.countDeviations() > 0) {
+      if (request.isWatermarkExact()
+          && evaluator.watermark() < floor
+          && model.countDeviations() > 0) {
         return Positions.NONE; // No version above the floor explains a record of this copy.
       }
       ChangeHistory history = evaluator.source().getHistory();
@@ -293,7 +315,7 @@ final class KeyReporter {
     }
     if (state.type() == KeyState.Type.CORRECT) {
       if (sent != null) {
-        reportCorrectKey(state);
+        reportCorrectKey(state, sent, key.isRowUnknown);
       }
       return KeyState.Type.CORRECT;
     }
@@ -327,8 +349,7 @@ final class KeyReporter {
     if (key.isRowAbsent && state.hasTrait(KeyState.Trait.LATER_WRITE)) {
       model.getRows().recordGap();
     }
-    sent.gapValidUntil = GapSuccession.canMove(state) ? state.validUntil() : Positions.MAX;
-    sent.rowFingerprint = key.getRowFingerprint();
+    sent.recordRow(key, state);
     if (!state.equals(sent.state)) {
       sent.state = state;
       states.add(
@@ -346,11 +367,23 @@ final class KeyReporter {
   }
 
   /** Takes the state of a key that the copy agent tracks. */
-  private void reportCorrectKey(KeyState state) {
-    boolean provesRepair = !succession.mayHaveMovedUnseen(state.getKey(), evaluator.watermark());
+  private void reportCorrectKey(KeyState state, SentState sent, boolean isRowUnknown) {
+    KeyId key = state.getKey();
+    if (sent.gapValidUntil != Positions.MAX && model.getDeviations().containsKey(key)) {
+      succession.followRow(key, sent);
+    }
+    boolean provesRepair =
+        !isRowUnknown && !(request.isKeyless() && succession.mayHaveMovedUnseen(key, sent));
     KeyState unproven = KeyState.createCorrect(state.held(), Positions.NONE, state.traitMask());
     states.add(evaluator.locateCorrectKey(provesRepair ? state : unproven));
-    sentStates.remove(state.getKey());
+    if (provesRepair || sent.state != null) {
+      sentStates.remove(key);
+    } else {
+      // Its finding requests it again, and the source may have no other trace of its row.
+      sent.state = unproven;
+      sent.wasUnproven = true;
+      markVisited(sent);
+    }
   }
 
   private void compareAtExactPosition(Deviation key, @Nullable SentState sent) {

@@ -447,6 +447,7 @@ public final class CopySession {
             isLimited ? Math.min(maxVerifiedPosition, watermark) : maxVerifiedPosition,
             listedPosition,
             read.hasStoredWatermark() ? claimedPosition : heads.findHeadAt(read.startNanos()),
+            stored.isOfKeylessTable(),
             isExact);
   }
 

@@ -10,6 +10,9 @@ final class StoredWatermark {
   private long exactPosition = Positions.NONE;
   private boolean isAmbiguous;
 
+  /** Only a table without a key states an exact position, or that it is unknown. */
+  private boolean isKeyless;
+
   void setPosition(long position, boolean isMeaningDeclared) {
     isAmbiguous = !isMeaningDeclared;
     statedPosition = Math.clamp(position, Positions.BEFORE_FIRST, Positions.MAX);
@@ -29,6 +32,7 @@ final class StoredWatermark {
   boolean setExactPosition(long position) {
     boolean isChanged = position != exactPosition;
     exactPosition = position;
+    isKeyless = true;
     return isChanged;
   }
 
@@ -36,6 +40,11 @@ final class StoredWatermark {
     statedPosition = Positions.NONE;
     tentativePosition = Positions.NONE;
     exactPosition = Positions.NONE;
+    isKeyless = false;
+  }
+
+  boolean isOfKeylessTable() {
+    return isKeyless && statedPosition != Positions.NONE;
   }
 
   /** Returns whether the copy has applied no entry above {@link #getPosition}. */

@@ -19,6 +19,7 @@ import java.util.List;
  * @param listedPosition a later entry may concern a record that another shard is shown
  * @param passedPosition the last one that a stored watermark certainly covers; without one, a head
  *     that was read before the read of the copy began
+ * @param isKeyless the table has no key, and the copy stores a watermark
  * @param isWatermarkExact the table has no key, and the copy has applied no later entry
  * @param hasOnlyFindings the last round left some keys in the table, all in findings and unchanged
  */
@@ -32,6 +33,7 @@ public record TableRequest(
     long maxVerifiedPosition,
     long listedPosition,
     long passedPosition,
+    boolean isKeyless,
     boolean isWatermarkExact,
     boolean hasOnlyFindings) {
   /** Bounds {@code records}, and the other states of a reply. The rest follows in later rounds. */
@@ -66,6 +68,7 @@ public record TableRequest(
         Positions.MAX,
         Positions.NONE,
         false,
+        false,
         hasOnlyFindings);
   }
 
@@ -74,6 +77,7 @@ public record TableRequest(
       long newMaxVerifiedPosition,
       long newListedPosition,
       long newPassedPosition,
+      boolean newIsKeyless,
       boolean isExact) {
     return new TableRequest(
         records,
@@ -85,6 +89,7 @@ public record TableRequest(
         newMaxVerifiedPosition,
         newListedPosition,
         newPassedPosition,
+        newIsKeyless,
         isExact,
         hasOnlyFindings);
   }

@@ -24,6 +24,7 @@ import net.jqwik.api.ShrinkingMode;
 import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -130,6 +131,28 @@ class LinkedRowTest {
     for (int round = 0; round < 100; round++) {
       assertThat(fixture.runRound().gaps().groups()).noneMatch(GapGroup::isConfirmed);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "-1, false", "-1, true"})
+  void keepsFindingOfEqualRowsWhileTheExactPositionIsUnknown(int surplus, boolean isApplied) {
+    loadTable(Claim.EXACT, 1, 1, 1, 2);
+    changeCopyCount(surplus);
+    List<Long> groupIds = AuditFixture.listGroupIds(fixture.runRounds(2));
+    long watermark = fixture.head;
+    fixture.copy.setExactPosition(Positions.NONE);
+    // Either the source reaches the copy's number, or the copy reaches that at its watermark.
+    boolean isInsert = surplus > 0 != isApplied;
+    commitChanges(isInsert ? new Change(null, 1) : new Change(1, null));
+    changeCopyCount(isApplied ? -surplus : 0);
+
+    AuditResult result = fixture.runRounds(3);
+
+    assertThat(AuditFixture.listGroupIds(result)).hasSize(1).isEqualTo(groupIds);
+    assertThat(result.progress().verifiedPosition()).isLessThanOrEqualTo(watermark);
+    changeCopyCount(isApplied ? surplus : 0);
+    applyTransactions(0);
+    assertThat(AuditFixture.listGroupIds(fixture.runRounds(3))).isEqualTo(groupIds);
   }
 
   @Test

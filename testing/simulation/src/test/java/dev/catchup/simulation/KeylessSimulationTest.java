@@ -39,7 +39,7 @@ class KeylessSimulationTest {
 
   /** In each, the key of a finding becomes correct while the copy is behind a new snapshot. */
   @ParameterizedTest
-  @ValueSource(ints = {10129, 10271, 10931})
+  @ValueSource(ints = {10129, 10271, 10931, 20073})
   void keepsFindingOfEqualRowsThroughANewSnapshot(int seedOffset) {
     Simulation.runSeed(Simulation.FIRST_KEYLESS_SEED + seedOffset, null);
   }
