@@ -53,6 +53,22 @@ The restart's only limit is now the testbed's start timeout of 5 minutes, and th
 | `_may_be_stalled`, `--starved`, `unfresh_too_long` | Still loose, all three |
 | `passesOnSeveralMachines`; default waits of 2 minutes | Still loose, both |
 
+### Those checks, revisited
+
+A model-run pass over the rows that were still loose, by a model that had loosened none of them. The independent check was not run again with its three stricter rules.
+
+| Check | Now |
+|---|---|
+| `JoinChecker.isSkipExplainedByLaterRows` | Removed, with the fix of [joins-r6-2](bugs/joins-r6-2.md) |
+| `unfresh_too_long` | A pause has no time for a start any more. A kill keeps it: the testbed ends that outage when the node listens, and no promise limits its start |
+| `--starved` | It excuses nothing now, and only waits longer for the start |
+| `_may_be_stalled` | A watermark that stands still is no excuse now. Only a repair that restores an earlier verified position is no rise |
+| `finding_without_claim` | A version that the topic still has is no excuse now. For a table, or after compaction, the design itself calls such content damage |
+| `alternating-backups` | The old case was wrong, since it depended on an election. `upgraded-leader-after-disk-loss` covers the other winner |
+| `findsLostFirstSegmentUnlessUnseenPolicyExplainsIt` | Its strict assertion is that of [L33](bugs/L33.md) |
+| `passesOnSeveralMachines` | The old test was wrong: a killed copy host replays its skip, which exception 2 does not report. `overlapping-faults.yaml` and `RestartedCopyAgentTest` keep a skip pending across the kill of an agent |
+| Default waits of 2 minutes | Kept. A wait in real time asserts no promise; the simulation's `DetectionClocks` and `ClosingClocks` and the testbed's checker have the deadlines |
+
 ## Bug files that say `fixed`
 
 Of 177 changed files with that status, the header and the fix's text were checked. Each named test and case exists, and none of those cases is an expected failure.

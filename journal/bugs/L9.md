@@ -3,7 +3,7 @@
 - IDs: L9
 - Severity: D
 - Status: not a bug
-- Test: none
+- Test: the fault case `upgraded-leader-after-disk-loss`
 
 Listed by a model-run review of 04327ffc.
 

@@ -24,7 +24,7 @@ def parse_arguments():
     schedule_group.add_argument("--outages", choices=PROFILES, default="mixed")
     schedule_group.add_argument("--upgrade", choices=ORDERS, help="upgrades from --previous-catchup under load")
     parser.add_argument("--named-tables", action="store_true", help="two tables or topics; for a database, also a joined view")
-    parser.add_argument("--starved", action="store_true", help="for too few cores: counts late answers apart from wrong ones")
+    parser.add_argument("--starved", action="store_true", help="for too few cores: waits longer for the cluster to start")
     parser.add_argument("--faults", choices=["dense", "sparse"], default="dense")
     parser.add_argument("--duration-seconds", type=int, default=400)
     parser.add_argument("--base-port", type=int, default=12000, help="the first of 18 ports")

@@ -17,7 +17,6 @@ from deployment.topology import COPY_AGENT, MONITORS, get_shard
 class Exceptions:
     def __init__(self, truth, listings):
         self._upgrade_start = truth.availability.upgrade_start
-        self._is_starved = truth.plan["starved"]
         # One gap can be in thousands of violations, which share its case's cache.
         self._get_case = functools.cache(functools.partial(_Case, truth, listings))
 
@@ -33,9 +32,7 @@ class Exceptions:
             return None
         case = self._get_case(detail["view"], detail["gap"])
         time = reply["sent"] if reply else case.gap.end
-        # A gap that no reply listed was missed, not late.
-        lateness = "none: late on starved cores" if self._is_starved and reply and rule in _LATENESS_RULES else None
-        return next((name for name, is_covered in _EXCEPTIONS[rule].items() if is_covered(case, time)), lateness)
+        return next((name for name, is_covered in _EXCEPTIONS[rule].items() if is_covered(case, time)), None)
 
 
 class _Case:
@@ -121,8 +118,6 @@ class _Case:
         return is_version_compacted(self._history, self.gap, time)
 
 
-# A real gap was listed late, or its finding outlasted its repair.
-_LATENESS_RULES = "P2 gap_not_reported", "findings not_closed", "explain missing_for_intact_record"
 _CLOSING_EXCEPTIONS = {"4: undecidable": _Case.is_closing_excused}
 _EXCEPTIONS = {
     "P2 gap_not_reported": {

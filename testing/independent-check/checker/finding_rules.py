@@ -8,7 +8,7 @@ from datetime import datetime
 from checker.decidability import list_snapshot_ranges, may_be_undecidable
 from checker.listings import list_covered_keys, list_named_keys, list_stated_positions
 from checker.verdict_rules import MAX_VERDICT_AGE_SECONDS
-from deployment.topology import COPY_AGENT, MONITORS, has_watermark
+from deployment.topology import COPY_AGENT, MONITORS, has_table_source, has_watermark
 
 DETECTION_TIMEOUT_SECONDS = 60
 CLOSE_TIMEOUT_SECONDS = 15
@@ -150,9 +150,11 @@ def _may_be_finding(truth, view, history, key, listing):
     history_start = max(
         [time - HISTORY_RETENTION_SECONDS, *(hole.end for hole in log.holes if hole.start <= min(time, progress_time))]
     )
+    # A version that a topic still has shows that the row is a replay.
     return any(
         entry.changes[key] and tuple(entry.changes[key]) in held_rows and successor.earliest <= history_start
         for entry, successor in itertools.pairwise(log.get_versions(key))
+        if has_table_source(truth.plan) or entry.removal_time <= time
     )
 
 
@@ -186,9 +188,8 @@ def _may_be_stalled(truth, history, key, start, end):
     # No node knows of a rise that preceded the loss of every disk.
     losses = truth.availability.list_disk_losses([COPY_AGENT, *MONITORS], stall_start, end)
     observation_start = max([stall_start, *(loss.time for loss in losses)])
-    is_unchanged = limit <= history.get_verified_position(observation_start, observation_start)
-    # A repair can raise the verified position although the applier stands still.
-    is_unchanged = is_unchanged or history.get_highest_watermark(observation_start) == history.get_highest_watermark(start)
+    # A repair that only restores an earlier verified position is no rise.
+    is_unchanged = limit <= history.get_verified_position(0, observation_start)
     return is_oldest and is_unchanged and history.source_log.get_entry_above(limit).earliest <= stall_start
 
 

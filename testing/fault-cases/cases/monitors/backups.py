@@ -39,6 +39,30 @@ def check_alternating_backups(case, monitor_names=("m1", "m0", "m1")):
     case.observations.append(summary)
 
 
+@register_case(control={"loses_disks": False})
+def check_upgraded_leader_after_disk_loss(case, loses_disks=True):
+    """L9: all monitors lose their disks during an upgrade, and an upgraded one leads. None denies a finding, and none is lost."""
+    def assert_no_denial():
+        for name in cluster.list_monitors():
+            if cluster.get_verdict(name)["status"] in ("CAUGHT_UP", "LAGGING") or cluster.get_notes(name) == {}:
+                raise VerdictError(f"expected {name} to be UNKNOWN or to list the findings, got {cluster.get_verdict(name)}")
+    cluster = UpgradeCluster(case, ("m0", "m1", "m2"), ("s0",))
+    cluster.start_cluster()
+    cluster.create_findings()
+    cluster.restart_nodes("m0")
+    cluster.stop_nodes(*cluster.list_monitors(), is_crash=True)
+    for name in cluster.list_monitors() if loses_disks else ():
+        cluster.delete_data_directory(name)
+    cluster.start_nodes("m0", "m1")
+    cluster.start_nodes("m2", launcher=PREVIOUS_LAUNCHER)
+    for _ in range(30):
+        sleep_seconds(1)
+        assert_no_denial()
+    cluster.restart_nodes("m2", "s0", "c0")
+    if not poll_until(lambda: assert_no_denial() or set(cluster.export_keys() or ()) == cluster.damaged_keys, 90):
+        raise VerdictError(f"expected findings of {cluster.damaged_keys} after the upgrade, got {cluster.export_keys()}")
+
+
 @register_case(control=UNDISTURBED)
 def check_backup_and_restore(case, kills_nodes=True):
     """docs/monitors.md: restores a backup into the same monitors, and into others of a renamed cluster."""
