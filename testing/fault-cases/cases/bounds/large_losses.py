@@ -115,3 +115,16 @@ def check_repair_beyond_key_limit(case, corrupt_count=300_000):
     result = cluster.run_cli(*cluster.build_repair_arguments())
     if (row_count := int(case.copy.execute_sql("SELECT count(*) FROM items WHERE n = 1"))) > max(0, corrupt_count - 200_000):
         raise VerdictError(f"expected the repair of the listed keys, but {row_count} rows are corrupt: {result.stdout[-500:]}")
+
+
+@register_case(control={"updated_table_count": 10})
+def check_update_of_many_tables(case, updated_table_count=200):
+    """One transaction updates the 10,000 rows of each of `updated_table_count` tables. The source agent has -Xmx256m, and all stay intact."""
+    names = [f"items_{number}" for number in range(200)]
+    cluster = start_loaded_cluster(case, names, 10_000)
+    case.source.execute_sql(f"BEGIN; {''.join(f'UPDATE {name} SET n = 1;' for name in names[:updated_table_count])} COMMIT")
+    poll_until(lambda: case.copy.execute_sql("SELECT n FROM items_0 WHERE id = 1") == "1", 120)
+    sleep_seconds(15)
+    poll_until(lambda: cluster.has_exited("s0") or cluster.list_statuses() == {"CAUGHT_UP"}, 90)
+    if cluster.has_exited("s0") or cluster.list_statuses() != {"CAUGHT_UP"} or cluster.call_api("m0", "findings?state=all")[1]["findings"]:
+        raise VerdictError(f"expected CAUGHT_UP without a finding, got {cluster.describe_verdicts()[:2]}; the log of s0 ends with {cluster.read_log('s0')[-80:]}")
