@@ -58,11 +58,12 @@ record RepairRun(
       if (method instanceof RowMethod rowMethod && !rowMethod.tables().hasKey()) {
         repair.markKeyless();
       }
-      client
-          .exportKeys(
+      List<String> exportProblems =
+          client.exportKeys(
               findingId == null ? repair.createFilter() : Map.of("id", findingId),
-              line -> keys.add(DamagedKey.parseLine(line)))
-          .forEach(problem -> repair.addProblem("the list of keys is incomplete: " + problem));
+              line -> keys.add(DamagedKey.parseLine(line)));
+      exportProblems.forEach(
+          problem -> repair.addProblem("the list of keys is incomplete: " + problem));
       keys.forEach(repair::addKey);
       if (keys.removeIf(key -> key.kind().equals("unmatched"))) {
         repair.addProblem(
@@ -72,6 +73,9 @@ record RepairRun(
         if (method instanceof RowMethod) {
           repair.getReport().setActivity("checking that the findings do not grow");
           growth.requireNoGrowth();
+          if (!exportProblems.isEmpty()) {
+            growth.requireNoRise(GrowthCheck.INCOMPLETE_LIST_PERIOD);
+          }
         }
         addNotes(repair, method);
         return applyMethod(method, keys, settings, repair);

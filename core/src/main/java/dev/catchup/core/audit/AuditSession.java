@@ -230,8 +230,7 @@ public final class AuditSession {
           long usedCount = differingCount + narrowing.getCorrectionCount();
           long limit = current.snapshot().request().keyLimit();
           long capacity = deviationLimit.reserveCapacity(usedCount, answer.recordBudget(), limit);
-          long recordBudget =
-              Math.min(capacity + Narrowing.SWEEP_RECORD_COUNT, answer.recordBudget());
+          long recordBudget = deviationLimit.reserveBudget(capacity, answer.recordBudget());
           continueRound(task, current, narrowing.limitBudget(recordBudget), capacity <= 0);
         });
     return task;
@@ -273,7 +272,7 @@ public final class AuditSession {
     boolean followsRow =
         current.getRows().drainGap() && inference != null && current.canAdvanceCursor(head, false);
     current.advanceCursor(task, followsRow ? head : claimedPosition);
-    task.addFixedLoop(snapshot.overrides(), override -> current.setHeldRecord(override, true));
+    deviationLimit.applyOverrides(task, current, snapshot.overrides());
     acceptRequest(task, snapshot.request(), current, isThisHistory);
     task.addAction(
         () -> {

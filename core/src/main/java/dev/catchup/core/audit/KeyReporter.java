@@ -277,9 +277,7 @@ final class KeyReporter {
         isModelExact()
             ? Math.min(evaluator.minThreshold(), lowestOmittedValidUntil)
             : Positions.NONE,
-        overflow == null
-            ? unnarrowed
-            : unnarrowed == null ? overflow : overflow.addOverflow(unnarrowed),
+        Overflow.combineOverflows(overflow, unnarrowed, GapLimits.OVERFLOW_SAMPLE_SIZE),
         overflowSample.isEmpty() ? List.of() : List.copyOf(overflowSample.values()),
         !hasMatched && recordCount > 0 && (sums.hasSourceRecord() || !isProven),
         hasMatched,

@@ -50,9 +50,6 @@ final class Narrowing {
 
   private static final int MAX_QUERIED_KEY_COUNT = 256;
 
-  /** How many differences a round examines beyond the key limit, as candidates for the sample. */
-  static final int SWEEP_RECORD_COUNT = 4096;
-
   private final CopyModel model;
 
   /** In ascending order. */
@@ -67,7 +64,7 @@ final class Narrowing {
   private Query query = Query.createForRoot(List.of());
   private long correctionCount;
 
-  /** At least this many records would differ if {@code correctionCount} were 0. */
+  /** At least this many records differed at the round's first root; 0 before that. */
   private long minDifferenceCount;
 
   private long agreedCount;
@@ -90,13 +87,14 @@ final class Narrowing {
   }
 
   /**
-   * Returns the extent of the differences at the root, less the keys that were found since. Records
-   * without positions lie in the first bucket, but may lack any entry of the retained log.
+   * Returns the extent of the differences at the root, less the keys that were found since, which
+   * may leave a negative count. Records without positions lie in the first bucket, but may lack any
+   * entry of the retained log.
    */
   @Nullable Overflow findRemainingMismatches(
       long firstPosition, long head, boolean isPositionless) {
     long recordCount = minDifferenceCount - correctionCount;
-    if (recordCount <= 0) {
+    if (filter.bucketMask() == 0) {
       return null;
     }
     long from = Math.max(filter.getFirstPosition(), firstPosition);
@@ -229,7 +227,8 @@ final class Narrowing {
       }
     }
     filter = new PositionFilter(expected.getPositionBits(), bucketMask);
-    minDifferenceCount = correctionCount + differenceCount;
+    minDifferenceCount =
+        minDifferenceCount > 0 ? minDifferenceCount : correctionCount + differenceCount;
     return new Mismatch(KeyRange.ALL, recordCount, differenceCount);
   }
 

@@ -124,7 +124,7 @@ final class GroupKeeper {
   /** Ends a round, and lists the groups that have keys. */
   List<GapGroup> listGroups(TableScan scan, Evaluation evaluation, OverflowTracker overflow) {
     Map<Long, GapGroup> rowsByGroupId = scan.getListing().listRowsByGroupId();
-    overflow.widenGroup(evaluation.keys().overflow(), rowsByGroupId, scan);
+    overflow.widenGroup(evaluation.keys().overflow(), groups, rowsByGroupId, scan);
     if (!overflow.hasOverflow()) {
       groups.resolveRanges(rowsByGroupId, scan.getAccountedPosition(), evaluation.progress());
     }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Follows the incorrect keys for which a gap table has no room. They are the range of one group.
  */
 final class OverflowTracker {
+  /** A count of 1 would name the first key as the only one. */
+  private static final long MIN_RANGE_COUNT = 2;
+
   private OverflowSample sample = new OverflowSample();
   private boolean hasOverflow;
 
@@ -65,14 +68,31 @@ final class OverflowTracker {
   private void recordOverflow(boolean isTimedOut, GroupTable groups) {
     hasOverflow = true;
     if (group != null) {
-      group = groups.getGroup(group.id);
+      group = selectGroup(groups.getGroup(group.id), groups);
     } else if (isTimedOut) {
       group = groups.findWidenedGroup().orElseGet(groups::createGroup);
     }
   }
 
+  /** A table that has lost its disk may confirm an overflow before it has adopted its finding. */
+  private static TrackedGroup selectGroup(TrackedGroup present, GroupTable groups) {
+    if (present.metadata == null) {
+      for (TrackedGroup other : groups.getGroups()) {
+        if (other.unlisted != null && other.metadata != null) {
+          present.unlisted = null;
+          return other;
+        }
+      }
+    }
+    return present;
+  }
+
   /** Extends the group by a round's overflow. A confirmed row, or the sample, supplies its kind. */
-  void widenGroup(@Nullable Overflow range, Map<Long, GapGroup> rowsByGroupId, TableScan scan) {
+  void widenGroup(
+      @Nullable Overflow range,
+      GroupTable groups,
+      Map<Long, GapGroup> rowsByGroupId,
+      TableScan scan) {
     if (group == null || range == null) {
       return;
     }
@@ -85,8 +105,13 @@ final class OverflowTracker {
     if (example == null) {
       return;
     }
-    GapGroup rows = rowsByGroupId.get(group.id);
-    long recordCount = Math.max(2, range.recordCount() + (rows == null ? 0 : rows.recordCount()));
+    long remainingCount = range.recordCount();
+    for (TrackedGroup other : groups.getGroups()) {
+      if (other.id != group.id) {
+        remainingCount -= limitUnlistedCount(other, scan.getRowCount(other.id), remainingCount);
+      }
+    }
+    long recordCount = Math.max(MIN_RANGE_COUNT, remainingCount + scan.getRowCount(group.id));
     GapGroup found =
         new GapGroup(
             group.id,
@@ -105,6 +130,23 @@ final class OverflowTracker {
     group.unlisted =
         new TrackedGroup.Unlisted(
             found.extendRange(widened.summary(), recordCount), widened.maxFirstPosition());
+  }
+
+  /**
+   * The keys without a row that other ranges count are part of the overflow. Returns their number.
+   */
+  private static long limitUnlistedCount(TrackedGroup other, long rowCount, long maxCount) {
+    TrackedGroup.Unlisted unlisted = other.unlisted;
+    if (unlisted == null) {
+      return 0;
+    }
+    GapGroup summary = unlisted.summary();
+    long recordCount =
+        Math.min(summary.recordCount(), Math.max(MIN_RANGE_COUNT, rowCount + maxCount));
+    other.unlisted =
+        new TrackedGroup.Unlisted(
+            summary.extendRange(summary, recordCount), unlisted.maxFirstPosition());
+    return Math.max(0, recordCount - rowCount);
   }
 
   /** The range of the group stays until its keys are known, but is no longer fresh evidence. */

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.catchup.core.checkpoint.CheckpointInput;
 import dev.catchup.core.checkpoint.CheckpointOutput;
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.spi.Positions;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /**
  * The rows of a gap table and what it knows of the other keys, as a file or a backup holds them.
@@ -35,8 +37,13 @@ record SavedTable(
     }
     Queue<TrackedKey> oldest =
         new PriorityQueue<>(Comparator.comparingLong(row -> requireNonNull(row.gap()).ageNanos()));
+    // The omitted keys must stay verified, or without a watermark their loss would look like lag.
+    LongAccumulator verifiedPosition = new LongAccumulator(Math::min, coverage.verifiedPosition());
     rows.forEachActiveRow(
         row -> {
+          if (row.getGroupId() == GapGroup.NO_ID) {
+            verifiedPosition.accumulate(row.facts().verifiedPosition());
+          }
           if (row.gap() != null
               && !row.gap().hasGroup()
               && oldest.add(row)
@@ -46,8 +53,17 @@ record SavedTable(
         });
     TrackedKeyStore selected = new TrackedKeyStore();
     oldest.forEach(selected::putRow);
-    return new SavedTable(
-        roundNumber, false, coverage.forgetPositions(), stall, clock, sample, selected);
+    Coverage limited =
+        new Coverage(
+            coverage.historyId(),
+            coverage.watermark(),
+            verifiedPosition.get(),
+            Positions.NONE,
+            Positions.MAX,
+            coverage.passedFloor(),
+            coverage.hasMatched(),
+            coverage.anchor());
+    return new SavedTable(roundNumber, false, limited, stall, clock, sample, selected);
   }
 
   /** Puts each key of a group into {@code target}, unless that has it in the same group. */

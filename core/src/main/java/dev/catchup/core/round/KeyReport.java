@@ -94,6 +94,23 @@ public record KeyReport(
    * @param recordCount a lower bound
    */
   public record Overflow(long fromPosition, long toPosition, long recordCount) {
+    /**
+     * Returns the overflow of a round. It counts the {@code found} keys only as far as the digests
+     * or the sample prove them, so the count of an unchanged copy does not vary with the sweep.
+     *
+     * @param unnarrowed the differences that the digests prove, less those that the round has found
+     */
+    public static @Nullable Overflow combineOverflows(
+        @Nullable Overflow found, @Nullable Overflow unnarrowed, long sampleSize) {
+      if (unnarrowed == null || found == null) {
+        return unnarrowed != null && unnarrowed.recordCount > 0 ? unnarrowed : found;
+      }
+      long minCount = Math.min(found.recordCount, sampleSize);
+      return found.extendRange(
+          unnarrowed.recordCount > 0 ? unnarrowed : found,
+          Math.max(minCount, found.recordCount + unnarrowed.recordCount));
+    }
+
     public Overflow addOverflow(Overflow other) {
       return extendRange(other, recordCount + other.recordCount);
     }

@@ -375,7 +375,8 @@ final class ShardRounds {
     listingNanos = OptionalLong.empty();
     long nowNanos = context.environment.readNanos();
     sendMessage(
-        new Phase.Open(context.requestIds.generateId(), round, 0, 0, nowNanos, nowNanos), snapshot);
+        new Phase.Open(context.requestIds.generateId(), round, 0, 0, nowNanos, nowNanos),
+        context.limitOverrides(shard, snapshot));
   }
 
   private void answerQuery(Phase.Open open, Query query, long delayMillis) {
@@ -480,6 +481,9 @@ final class ShardRounds {
     if (phase instanceof Phase.Idle) {
       shard.getOutcome().leaveGroup();
       activate();
+    }
+    if (!(next instanceof Phase.Open)) {
+      context.overrideBudget.releaseOverrides(shard.getId());
     }
     context.narrowingCount += countNarrowing(next) - countNarrowing(phase);
     if (next instanceof Phase.Requested requested) {

@@ -3,6 +3,8 @@ package dev.catchup.agent.copy.audit;
 import dev.catchup.agent.copy.link.RequestIds;
 import dev.catchup.agent.support.Environment;
 import dev.catchup.core.gap.GapPolicy;
+import dev.catchup.core.round.CopyMessage.Snapshot;
+import dev.catchup.spi.Positions;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.SourceSchema;
 import java.util.HashMap;
@@ -29,6 +31,8 @@ final class StoreContext {
 
   /** The view-shards that the next read visits: all but the unchanged members of idle groups. */
   final Set<ShardRounds> activeRounds = new LinkedHashSet<>();
+
+  final OverrideBudget overrideBudget = new OverrideBudget();
 
   GapPolicy policy;
 
@@ -63,6 +67,13 @@ final class StoreContext {
   /** Returns whether a match has shown that the options fit {@code table}. */
   boolean hasViewMatched(String table) {
     return isSourceLog ? matchedTables.contains(table) : !matchedTables.isEmpty();
+  }
+
+  /** An inference of the watermark needs every write. */
+  Snapshot limitOverrides(CopyShard shard, Snapshot snapshot) {
+    return shard.getSession().getRoundWatermark() == Positions.NONE
+        ? snapshot
+        : overrideBudget.reserveOverrides(shard.getId(), snapshot);
   }
 
   /** Returns how many records one view-shard's next step of narrowing may list. */
