@@ -47,6 +47,7 @@ final class CoincidenceLimit {
 
   private long limit = Positions.NONE;
   private long lastWatermark = Positions.NONE;
+  private long lastHead = Positions.NONE;
 
   CoincidenceLimit(
       SourceShard source, int projection, boolean isPositionless, boolean isWatermarkStored) {
@@ -84,7 +85,11 @@ final class CoincidenceLimit {
   /** Returns the position through which {@code state} shows the copy's progress in its key. */
   long findLimit(Deviation state) {
     boolean isRecord = state.heldFingerprint != ABSENT;
-    long start = isRecord ? Math.max(passedPosition, state.heldPosition) : passedPosition;
+    // A position above the head is of another history.
+    long start =
+        isRecord && state.heldPosition <= lastHead
+            ? Math.max(passedPosition, state.heldPosition)
+            : passedPosition;
     long keyLimit = Positions.MAX;
     long belowDifference = Positions.MAX;
     SourceVersion version = source.getLatestVersion(state.key, projection);
@@ -119,6 +124,7 @@ final class CoincidenceLimit {
       limitingKey = null;
     }
     lastWatermark = round.watermark();
+    lastHead = round.context().head();
     if (provenPosition == Positions.NONE) {
       provenPosition = round.heldPosition();
     }

@@ -30,6 +30,20 @@ class CoincidenceTest {
     assertThat(runRound()).isEqualTo(2);
   }
 
+  /** The record stems from an earlier history, as after the topic was created again. */
+  @Test
+  void takesNoStoredPositionAboveTheHeadForProgress() {
+    fixture.skipWrite(0, 1);
+    fixture.skipWrite(0, 2);
+    fixture.putRecord(0, 313, 1);
+    fixture.commitEntry(2, 0, 3);
+    fixture.commitEntry(3, 0, 1);
+    assertThat(runRound()).isEqualTo(1);
+
+    fixture.copy.setWatermark(3);
+    assertThat(runRound()).isEqualTo(3);
+  }
+
   @Test
   void waitsForWatermarkThatMayBeNextEntryToRead() {
     fixture.replicateWrite(0, 1);

@@ -47,6 +47,11 @@ final class Oracle {
   long findLimit(int key, List<Integer> rows, long storedPosition, long passedPosition) {
     List<Entry> entries = groupEntries().get(key);
     boolean isExplained = rows.isEmpty() || storedPosition >= 0;
+    // A position that the log has not reached is of another history.
+    long start =
+        storedPosition <= log.getLast().position()
+            ? Math.max(passedPosition, storedPosition)
+            : passedPosition;
     for (int index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);
       if (index + 1 < entries.size() && entries.get(index + 1).position() == entry.position()) {
@@ -54,7 +59,7 @@ final class Oracle {
       }
       if (entry.listRows().equals(rows)) {
         isExplained = true;
-      } else if (isExplained && entry.position() > Math.max(passedPosition, storedPosition)) {
+      } else if (isExplained && entry.position() > start) {
         return entry.position() - 1;
       }
     }
