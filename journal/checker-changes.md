@@ -193,3 +193,5 @@ That was the product's bug [unreadable-r9-1](bugs/unreadable-r9-1.md), whose fix
 `HiddenProgress` stops a key's 60 s if its content has changed, within the last 50 s, to one that a history of 16 entries cannot explain, while that history ended above the watermark of that time.
 It does so only while the verdict is not healthy and lists the key as undecidable, and for only 10 s if a complete log can refute the content ([L30](bugs/L30.md)). Seeds 559 and 1683 need it.
 `OpeningChecker` is stricter: without a watermark, it accepts no finding for a version that the log still has. No second model has checked these changes.
+
+The oracle of `AuditRoundPropertyTest` no longer takes a stored position above the head for progress ([replay-r10-1](bugs/replay-r10-1.md)). That lowers both bounds of the verified position for such a record.
