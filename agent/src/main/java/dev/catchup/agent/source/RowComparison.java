@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  */
 record RowComparison(SourceReplica replica, long minPosition) {
   /** For the lookups, and again for the feed. Their sum is below the copy agent's timeouts. */
-  private static final Duration TIMEOUT = Duration.ofMillis(1_500);
+  static final Duration TIMEOUT = Duration.ofMillis(1_500);
 
   /**
    * A head may never reach a row's position, since only commits must be flushed. PostgreSQL flushes

@@ -158,10 +158,14 @@ final class SourceRecordCheck {
     }
     // The source has shown what the copy has applied, but perhaps no later entry of its log.
     long minPosition = Math.min(watermark, shard.getHead().head());
-    return keysByTable.isEmpty()
+    return sample.isEmpty()
         ? Optional.empty()
         : Optional.of(
             () -> {
+              if (keysByTable.isEmpty()) {
+                // The records may be those of another server, which the source's reader must learn.
+                replica.readRecords(id, List.of(), RowComparison.TIMEOUT);
+              }
               Optional<Problem> problem = compareRows(id, keysByTable, minPosition);
               if (problem.isEmpty()) {
                 sample.forEach(subject -> confirmedSubjects.put(subject, true));

@@ -18,7 +18,7 @@ public interface CurrentRecordLookup {
      * Returns an entry for each of {@code keys} that an index can find. Its document is the present
      * one, as a {@link SourceReader} would deliver it, or null if it has none. If a write can be
      * visible before a head has it, its position is at or above every visible write; otherwise it
-     * is {@code Positions.NONE}.
+     * is {@code Positions.NONE}. With no key, it may still check that the source is this server.
      */
     List<SourceEntry> readRecords(ShardId shard, List<byte[]> keys) throws IOException;
   }

@@ -2,6 +2,7 @@ package dev.catchup.connector.postgresql.server;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.catchup.spi.ConfigurationMismatchException;
 import dev.catchup.spi.Options;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,11 @@ public final class Database {
   private static final int MAX_FETCH_BYTE_COUNT = 16 << 20;
   private static final int SHORT_SOCKET_TIMEOUT_MILLIS = 5000;
   private static final int ROUND_TRIP_SAMPLE_COUNT = 8;
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration PROBE_POLL_INTERVAL = Duration.ofMillis(2);
+
+  /** A verdict may rest on the former server for this long after its address has moved. */
+  private static final Duration MOVE_DELAY = Duration.ofSeconds(3);
 
   /**
    * The first group gives each value one text form on every server. A standby refuses the
@@ -80,6 +87,12 @@ public final class Database {
   /** Null if the URL has one host, or if the driver selects among them. */
   private final @Nullable HostSelector selector;
 
+  /** Shared with {@link #pinHost}. Null for one of {@link #listHosts}, whose sessions are short. */
+  private final @Nullable AddressCheck addressCheck;
+
+  /** A new connection delays the server's writers. */
+  private final RateLimiter probeLimiter = RateLimiter.create(1);
+
   /** Reads the options; {@code serverType} selects among the hosts of the URL. */
   public Database(Options options, String serverType) {
     this(options, "url", serverType);
@@ -103,6 +116,7 @@ public final class Database {
         selectsHost && listHostUrls().size() > 1
             ? new HostSelector(listHostUrls(), this::openProbeConnection)
             : null;
+    addressCheck = new AddressCheck(this::openProbeConnection);
     options.findString("user").ifPresent(user -> PGProperty.USER.set(properties, user));
     options.findString("password").ifPresent(text -> PGProperty.PASSWORD.set(properties, text));
     // As properties, the URL's credentials can be replaced while a reader runs.
@@ -129,7 +143,12 @@ public final class Database {
     PGProperty.BINARY_TRANSFER_DISABLE.set(properties, "POINT,BOX");
   }
 
-  private Database(String url, Properties properties, boolean requiresPrimary) {
+  private Database(
+      String url,
+      Properties properties,
+      boolean requiresPrimary,
+      @Nullable AddressCheck addressCheck) {
+    this.addressCheck = addressCheck;
     this.requiresPrimary = requiresPrimary;
     selector = null;
     this.url = url;
@@ -141,15 +160,44 @@ public final class Database {
    * merged with the feed of another.
    */
   public Database pinHost(Connection connection) throws SQLException {
-    String host =
-        connection.unwrap(BaseConnection.class).getQueryExecutor().getHostSpec().toString();
-    return new Database(formatHostUrl(host), properties, requiresPrimary);
+    return new Database(findHostUrl(connection), properties, requiresPrimary, addressCheck);
   }
 
-  /** Throws if another host of the URL has replaced that of {@code connection}. Does not block. */
+  /** Throws if another server has replaced that of {@code connection}. Does not block. */
   public void checkHost(Connection connection) throws SQLException {
     if (selector != null && selector.isSuperseded(connection.getMetaData().getURL())) {
       throw new SQLException("another host of the URL has become a primary");
+    }
+    if (addressCheck != null && addressCheck.hasMoved(connection)) {
+      throw new SQLException("the address of the URL now leads to another server");
+    }
+  }
+
+  /** Throws if the address of a new {@code connection} has just led to another server. */
+  public void checkAddressIsSettled(Connection connection) throws SQLException {
+    if (addressCheck != null && addressCheck.hasChangedWithin(connection, MOVE_DELAY)) {
+      throw new SQLException("the address of the URL has just led to another server");
+    }
+  }
+
+  /**
+   * Brings {@link #checkHost} up to date, at most once per second. Waits only briefly for a host
+   * that does not answer.
+   */
+  public void probeHosts() {
+    if (addressCheck == null || !probeLimiter.tryAcquire()) {
+      return;
+    }
+    // The selector's probes are logins too.
+    if (selector == null) {
+      addressCheck.startProbes();
+    } else {
+      selector.startProbes();
+    }
+    long deadlineNanos = System.nanoTime() + PROBE_TIMEOUT.toNanos();
+    while ((selector == null ? addressCheck.isProbing() : selector.isProbing())
+        && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(PROBE_POLL_INTERVAL.toNanos());
     }
   }
 
@@ -182,7 +230,7 @@ public final class Database {
     PGProperty.TARGET_SERVER_TYPE.set(hostProperties, "any");
     return listHostUrls().stream()
         .map(hostUrl -> UrlPolicy.removeParameters(hostUrl, "targetServerType"))
-        .map(hostUrl -> new Database(hostUrl, hostProperties, false))
+        .map(hostUrl -> new Database(hostUrl, hostProperties, false, null))
         .toList();
   }
 
@@ -295,7 +343,7 @@ public final class Database {
 
   private Connection connect(Properties connectionProperties, String settings) throws SQLException {
     Connection connection =
-        openDriverConnection(selector == null ? url : selector.selectUrl(), connectionProperties);
+        logIn(selector == null ? url : selector.selectUrl(), connectionProperties);
     try {
       if (requiresPrimary
           && "on"
@@ -329,6 +377,11 @@ public final class Database {
         : List.of(url);
   }
 
+  private String findHostUrl(Connection connection) throws SQLException {
+    return formatHostUrl(
+        connection.unwrap(BaseConnection.class).getQueryExecutor().getHostSpec().toString());
+  }
+
   private String formatHostUrl(String host) {
     return HOST_LIST.matcher(url).replaceFirst(Matcher.quoteReplacement(host));
   }
@@ -337,7 +390,21 @@ public final class Database {
     Properties probeProperties = new Properties();
     probeProperties.putAll(properties);
     PGProperty.SOCKET_TIMEOUT.set(probeProperties, SHORT_SOCKET_TIMEOUT_MILLIS / 1000);
-    return openDriverConnection(hostUrl, probeProperties);
+    return logIn(hostUrl, probeProperties);
+  }
+
+  private Connection logIn(String hostUrl, Properties connectionProperties) throws SQLException {
+    long startNanos = System.nanoTime();
+    Connection connection = openDriverConnection(hostUrl, connectionProperties);
+    try {
+      if (addressCheck != null) {
+        addressCheck.recordLogin(findHostUrl(connection), connection, startNanos);
+      }
+      return connection;
+    } catch (SQLException e) {
+      abortConnection(connection);
+      throw e;
+    }
   }
 
   private Connection openDriverConnection(String hostUrl, Properties connectionProperties)

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * is asked, each on a thread of its own. Thread-safe.
  */
 final class HostSelector {
-  /** Connects to one host, without changing the session's settings. */
+  /** Connects to one host, without making the session read-only. */
   interface Opener {
     Connection openConnection(String hostUrl) throws SQLException;
   }
@@ -82,7 +82,7 @@ final class HostSelector {
 
   /** Returns the URL of the primary, or of a standby if every host is one. */
   synchronized String selectUrl() throws SQLException {
-    hosts.forEach(host -> host.startProbe(0));
+    startProbes();
     while (hosts.stream().anyMatch(this::needsWait)) {
       if (Thread.currentThread().isInterrupted()) {
         throw new SQLException("interrupted while selecting a host");
@@ -124,6 +124,14 @@ final class HostSelector {
       timelinesBySystemId.put(best.systemId(), best.timeline());
     }
     return best.url();
+  }
+
+  void startProbes() {
+    hosts.forEach(host -> host.startProbe(0));
+  }
+
+  boolean isProbing() {
+    return hosts.stream().anyMatch(host -> host.isProbing);
   }
 
   /** Does not block: the answer is that of the last probes. */

@@ -8,7 +8,6 @@ import dev.catchup.connector.postgresql.feed.ServerSession;
 import dev.catchup.connector.postgresql.hash.PostgresRowHashReader;
 import dev.catchup.connector.postgresql.scan.CacheFootprint;
 import dev.catchup.connector.postgresql.server.Database;
-import dev.catchup.connector.postgresql.server.LazyConnection;
 import dev.catchup.connector.postgresql.server.ServerStatus;
 import dev.catchup.connector.postgresql.server.SlotCatalog;
 import dev.catchup.connector.postgresql.table.JsonEncoder;
@@ -291,9 +290,7 @@ public final class PostgresSource
   @Override
   public CurrentRecordLookup.Reader openRecordReader() {
     return new RecordReader(
-        new LazyConnection(database::openLookupConnection),
-        shard -> getTable(shard).name(),
-        this::selectColumns);
+        database, remotePrimary, shard -> getTable(shard).name(), this::selectColumns);
   }
 
   @Override

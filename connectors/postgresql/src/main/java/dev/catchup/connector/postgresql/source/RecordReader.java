@@ -22,12 +22,15 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up rows in the form in which the source's reader delivers them. */
 final class RecordReader implements CurrentRecordLookup.Reader {
   /** {@code version} is from before {@code schema} was read. */
   private record CachedSchema(String version, TableSchema schema) {}
 
+  private final Database database;
+  private final @Nullable Database remotePrimary;
   private final LazyConnection connection;
   private final Function<ShardId, String> tableNames;
   private final BiFunction<ShardId, TableSchema, TableSchema> schemaSelector;
@@ -35,20 +38,35 @@ final class RecordReader implements CurrentRecordLookup.Reader {
   /** Reading a schema takes the server twenty times as long as a lookup. */
   private final Map<String, CachedSchema> schemasByName = new HashMap<>();
 
-  /** {@code schemaSelector} derives the form of a shard's entries from the schema of its table. */
+  /**
+   * @param remotePrimary null unless {@code database} is a standby
+   * @param schemaSelector derives the form of a shard's entries from the schema of its table
+   */
   RecordReader(
-      LazyConnection connection,
+      Database database,
+      @Nullable Database remotePrimary,
       Function<ShardId, String> tableNames,
       BiFunction<ShardId, TableSchema, TableSchema> schemaSelector) {
-    this.connection = connection;
+    this.database = database;
+    this.remotePrimary = remotePrimary;
+    connection = new LazyConnection(database::openLookupConnection);
     this.tableNames = tableNames;
     this.schemaSelector = schemaSelector;
   }
 
   @Override
   public List<SourceEntry> readRecords(ShardId shard, List<byte[]> keys) throws IOException {
+    // The copy may follow a new primary. The source's reader then fails before its next head.
+    database.probeHosts();
+    if (remotePrimary != null) {
+      remotePrimary.probeHosts();
+    }
+    if (keys.isEmpty()) {
+      return List.of();
+    }
     try {
       Connection open = connection.getConnection();
+      database.checkHost(open);
       TableSchema schema = schemaSelector.apply(shard, readSchema(open, tableNames.apply(shard)));
       if (schema.isMultiset()) {
         return List.of(); // Each key would need a scan.

@@ -95,6 +95,7 @@ final class SharedFeed {
   /** See {@link CommitProbe#readCommitBound}. Needs no lock. */
   long readCommitBound(Database primary) throws IOException {
     try (Connection connection = primary.openConnection()) {
+      primary.checkAddressIsSettled(connection);
       return unflushedCommits.recordStatus(ServerStatus.readStatus(connection, ""));
     } catch (SQLException e) {
       throw Database.convertException(e);
