@@ -13,3 +13,8 @@ Found by a model-run test of 18d487a9.
 - **Promise:** P1, P2, P4: the copy must hold the row under one of its keys, and a finding follows it. Only the journal states this limit
 - **Repeats (failed/run; controls passed/run):** 2/2; 1/1
 - **Cause:** Read. `DeferredKeys` reduces the changes of a transaction, and announces no key update
+
+**Fix.** `DeferredKeys` follows each row through the updates of its transaction. It delivers the net updates of keys from the end of each chain, the order in which a table with an ordinary key would have had to make them.
+The core so gets the same links for both. Rows that exchange their keys in a cycle are still only rewritten, since each key keeps a row.
+
+**Cost.** Two more hashes of each updated row of such a table, and a map of those rows until the commit.
