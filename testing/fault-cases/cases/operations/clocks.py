@@ -99,3 +99,5 @@ def check_agent_clock_hides_lag(case, offset_seconds=-60):
     case.observations.append(f"at the end: {verdicts[-1]['status']} {verdicts[-1]['reason']}, lag_seconds={verdicts[-1]['lag_seconds']}")
     if lags := [verdict["lag_seconds"] for verdict in verdicts if verdict["status"] == "CAUGHT_UP"]:
         raise VerdictError(f"the lag exceeds 30 s, but {len(lags)} verdicts were CAUGHT_UP, with lag_seconds from {lags[0]} to {lags[-1]}")
+    if (verdicts[-1]["lag_seconds"] or 0) < 45:
+        raise VerdictError(f"expected a lag of about 55 s, got lag_seconds={verdicts[-1]['lag_seconds']}")

@@ -45,6 +45,7 @@ public class SourceRecorder implements SourceBatch.Consumer {
     public String historyId = "";
     public long firstPosition;
     public long lastPosition = Positions.BEFORE_FIRST;
+    public long lastCommitTimeMillis;
     public long compactedPosition = Positions.NONE;
     public long head = Positions.NONE;
     public @Nullable String unavailableDetail;
@@ -141,6 +142,7 @@ public class SourceRecorder implements SourceBatch.Consumer {
           new String(entry.key(), UTF_8)
               + "="
               + (document == null ? null : new String(document, UTF_8)));
+      getShard(shard.number()).lastCommitTimeMillis = entry.commitTimeMillis();
     }
   }
 

@@ -433,7 +433,8 @@ public final class FollowedTable {
   }
 
   /** Returns the number of rows in {@code event}, or else an upper bound. */
-  int applyRows(RowsEvent event, TransactionStart start, long position, RowSink sink) {
+  int applyRows(
+      RowsEvent event, TransactionStart start, long position, long commitTimeMillis, RowSink sink) {
     changePosition = position;
     if (repeated.awaitsOtherTransaction(start, position)) {
       invalidateRows(LOST_TRANSACTION);
@@ -448,7 +449,6 @@ public final class FollowedTable {
       invalidateRows(String.valueOf(e.getMessage()));
       return event.getMaxRowCount();
     }
-    long commitTimeMillis = start.commitMicros() / 1000;
     for (RowsEvent.Change change : repeated.selectNewChanges(changes, start, position)) {
       Row before = selectRow(change.before());
       Row after = selectRow(change.after());

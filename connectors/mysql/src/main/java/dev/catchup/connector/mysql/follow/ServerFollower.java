@@ -12,6 +12,7 @@ import dev.catchup.connector.mysql.server.ServerOptions;
 import dev.catchup.connector.mysql.server.ServerSettings;
 import dev.catchup.connector.mysql.server.Session;
 import dev.catchup.connector.mysql.token.LogPoint;
+import dev.catchup.connector.support.ClockLead;
 import dev.catchup.connector.support.pacing.Backoff;
 import dev.catchup.connector.support.pacing.ReadBudget;
 import dev.catchup.spi.ShardId;
@@ -154,6 +155,7 @@ public final class ServerFollower implements Closeable {
       if (feed == null || !feed.session.equals(session)) {
         closeFeed();
         feed = openFeed(session);
+        measureClock(feed);
       }
       return operation.run(session);
     } catch (IOException e) {
@@ -178,6 +180,7 @@ public final class ServerFollower implements Closeable {
               throw new IOException(
                   "%s has executed a RESET statement".formatted(session.getHost()));
             }
+            measureClock(current);
             current.settingsNanos = System.nanoTime();
           }
           GtidSet executed = GtidSet.parse(hosts.readExecutedGtids());
@@ -319,6 +322,20 @@ public final class ServerFollower implements Closeable {
             "SELECT UNIX_TIMESTAMP() - VARIABLE_VALUE FROM performance_schema.global_status"
                 + " WHERE VARIABLE_NAME = 'Uptime'")
         .toString();
+  }
+
+  /** Only a source's commit times are used. */
+  private void measureClock(Feed current) throws IOException {
+    if (hosts.requiresPrimary()) {
+      long startMillis = System.currentTimeMillis();
+      String millis =
+          current
+              .session
+              .queryRows("SELECT FLOOR(UNIX_TIMESTAMP(NOW(3)) * 1000)")
+              .getFirst()
+              .getFirst();
+      current.router.setClockLead(ClockLead.measureLead(Long.parseLong(millis), startMillis));
+    }
   }
 
   private static String readResetCount(Session session) throws IOException {

@@ -10,6 +10,7 @@ import dev.catchup.connector.mysql.binlog.TransactionStart;
 import dev.catchup.connector.mysql.table.TableName;
 import dev.catchup.connector.mysql.table.TableSchema;
 import dev.catchup.connector.mysql.token.LogPoint;
+import dev.catchup.connector.support.ClockLead;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ final class TransactionRouter {
   private @Nullable TransactionStart open;
   private final Set<FollowedTable> changedTables = new HashSet<>();
   private boolean isXa;
+  private ClockLead clockLead = ClockLead.NONE;
 
   /** Takes ownership of {@code start}. {@code rowCounter} gets a bound of each event's rows. */
   TransactionRouter(GtidSet start, Collection<FollowedTable> tables, IntConsumer rowCounter) {
@@ -56,6 +58,10 @@ final class TransactionRouter {
           return tables.isEmpty() ? null : tables;
         });
     resumingTables.remove(table);
+  }
+
+  void setClockLead(ClockLead newLead) {
+    clockLead = newLead;
   }
 
   long getPosition() {
@@ -129,7 +135,9 @@ final class TransactionRouter {
           boolean isNamed = table.findSchema().map(TableSchema::name).orElse(name).equals(name);
           if (isNamed && !isXa && table.getResumePoint() == null) {
             changedTables.add(table);
-            rowCount = table.applyRows(event, requireNonNull(open), position + 1, sink);
+            TransactionStart start = requireNonNull(open);
+            long commitTimeMillis = clockLead.convertTime(start.commitMicros() / 1000);
+            rowCount = table.applyRows(event, start, position + 1, commitTimeMillis, sink);
           }
         }
         rowCounter.accept(rowCount);

@@ -1,6 +1,7 @@
 package dev.catchup.connector.postgresql.feed;
 
 import dev.catchup.connector.postgresql.table.Row;
+import dev.catchup.connector.support.ClockLead;
 import dev.catchup.spi.Positions;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,11 @@ public sealed interface Change {
 
     public long getTimeMillis() {
       return timeMillis;
+    }
+
+    /** Returns the time on this host's clock, from which a table read has taken its own. */
+    public long convertTime(ClockLead lead) {
+      return transactionId == NO_TRANSACTION_ID ? timeMillis : lead.convertTime(timeMillis);
     }
   }
 

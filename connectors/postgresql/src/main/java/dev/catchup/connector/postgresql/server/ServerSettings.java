@@ -1,5 +1,6 @@
 package dev.catchup.connector.postgresql.server;
 
+import dev.catchup.connector.support.ClockLead;
 import dev.catchup.spi.ConfigurationMismatchException;
 import java.io.IOException;
 import java.sql.Connection;
@@ -12,8 +13,9 @@ import java.sql.SQLException;
  *
  * @param databaseId differs between any two running servers, also a primary and its standby
  * @param maxSlotWalMib {@code max_slot_wal_keep_size}; negative if slots may retain any amount
+ * @param clockLead none on a standby, whose commit times are its primary's
  */
-public record ServerSettings(String databaseId, long maxSlotWalMib) {
+public record ServerSettings(String databaseId, long maxSlotWalMib, ClockLead clockLead) {
   /** The SQL expression for {@link #databaseId}. */
   public static final String DATABASE_ID =
       "concat_ws('/', extract(epoch FROM pg_postmaster_start_time()), current_database())";
@@ -26,7 +28,8 @@ public record ServerSettings(String databaseId, long maxSlotWalMib) {
       SELECT %s,
         pg_size_bytes(current_setting('max_slot_wal_keep_size')) >> 20,
         current_setting('wal_level'),
-        pg_is_in_recovery() AND NOT current_setting('hot_standby_feedback')::bool
+        pg_is_in_recovery() AND NOT current_setting('hot_standby_feedback')::bool,
+        pg_is_in_recovery(), (extract(epoch FROM clock_timestamp()) * 1000)::int8
       """
           .formatted(DATABASE_ID);
 
@@ -34,6 +37,7 @@ public record ServerSettings(String databaseId, long maxSlotWalMib) {
   public static ServerSettings readSettings(Connection connection)
       throws SQLException, IOException {
     checkVersion(connection);
+    long startMillis = System.currentTimeMillis();
     try (PreparedStatement statement = connection.prepareStatement(QUERY)) {
       ResultSet result = statement.executeQuery();
       result.next();
@@ -47,7 +51,12 @@ public record ServerSettings(String databaseId, long maxSlotWalMib) {
             "the standby has hot_standby_feedback = off, so a vacuum on the primary would"
                 + " invalidate the replication slot; set it to on");
       }
-      return new ServerSettings(result.getString(1), result.getLong(2));
+      return new ServerSettings(
+          result.getString(1),
+          result.getLong(2),
+          result.getBoolean(5)
+              ? ClockLead.NONE
+              : ClockLead.measureLead(result.getLong(6), startMillis));
     }
   }
 

@@ -50,7 +50,7 @@ record SourceListener(SourceBatch.Shard shard, TableSession session, Transaction
 
   @Override
   public void putRow(Change.Commit commit, byte[] key, byte @Nullable [] document) {
-    shard.appendEntry(commit.getPosition(), key, document, commit.getTimeMillis());
+    shard.appendEntry(commit.getPosition(), key, document, convertTime(commit));
   }
 
   @Override
@@ -66,12 +66,12 @@ record SourceListener(SourceBatch.Shard shard, TableSession session, Transaction
             key,
             "the feed omitted an unchanged TOAST value, which was replaced before the agent read it;"
                 + " REPLICA IDENTITY FULL avoids this",
-            commit.getTimeMillis()));
+            convertTime(commit)));
   }
 
   @Override
   public void deleteAllRows(Change.Commit commit) {
-    shard.addEvent(new SourceEvent.Truncation(commit.getPosition(), commit.getTimeMillis()));
+    shard.addEvent(new SourceEvent.Truncation(commit.getPosition(), convertTime(commit)));
   }
 
   @Override
@@ -101,6 +101,10 @@ record SourceListener(SourceBatch.Shard shard, TableSession session, Transaction
     shard.setProblem(ShardProblem.rebuilding(budget.describeProgress(subject, readFraction)));
     shard.addEvent(
         new SourceEvent.Backlog((long) (readFraction * PROGRESS_UNIT_COUNT), PROGRESS_UNIT_COUNT));
+  }
+
+  private long convertTime(Change.Commit commit) {
+    return commit.convertTime(session.getServer().getSettings().clockLead());
   }
 
   private static SourceSchema describeSchema(
