@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 
@@ -35,12 +36,19 @@ class RandomizedPostgresSourceTest extends RandomizedSourceContract {
   @Override
   protected SourceFixture createFixture() throws Exception {
     TableFixture fixture =
-        new TableFixture(new RandomTables(server, List.of("t0", "t1"), "v int", 1));
+        new TableFixture(
+            new RandomTables(server, List.of("t0", "t1"), "v int", 1),
+            listFurtherOperations(server));
     fixture.recreateStore();
     return fixture;
   }
 
-  private record TableFixture(RandomTables tables) implements SourceFixture, SourceFixture.Backup {
+  List<StoreOperation> listFurtherOperations(TestServer primary) {
+    return List.of();
+  }
+
+  private record TableFixture(RandomTables tables, List<StoreOperation> furtherOperations)
+      implements SourceFixture, SourceFixture.Backup {
     @Override
     public Source configureSource() {
       MapOptions options = new MapOptions(Map.of("url", server.getUrl(), "table", "t{shard}"));
@@ -68,7 +76,7 @@ class RandomizedPostgresSourceTest extends RandomizedSourceContract {
 
     @Override
     public List<StoreOperation> listOperations() {
-      return tables.listOperations();
+      return Stream.concat(tables.listOperations().stream(), furtherOperations.stream()).toList();
     }
 
     @Override

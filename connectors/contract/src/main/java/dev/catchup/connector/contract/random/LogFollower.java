@@ -1,6 +1,7 @@
 package dev.catchup.connector.contract.random;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.source.LogRetention;
@@ -18,22 +19,32 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a source agent: a reader that continues from a checkpoint. */
 final class LogFollower implements SourceBatch.Consumer, SourceBatch.StateHolder, Closeable {
-  static final String DURABLE_READER_NAME = "follower";
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
 
   private final Source source;
-  private final boolean isDurable;
+  private final @Nullable String durableName;
+  private final Supplier<Map<ShardId, FollowedLog>> peerLogs;
   private final Map<ShardId, FollowedLog> logs;
   private final SourceBatch batch;
   private @Nullable SourceReader reader;
 
-  LogFollower(Source source, boolean isDurable, Map<ShardId, FollowedLog> checkpoint) {
+  /**
+   * @param durableName null for a scan, which leaves nothing in the store
+   * @param peerLogs supplies the states that a transfer can fetch
+   */
+  LogFollower(
+      Source source,
+      @Nullable String durableName,
+      Map<ShardId, FollowedLog> checkpoint,
+      Supplier<Map<ShardId, FollowedLog>> peerLogs) {
     this.source = source;
-    this.isDurable = isDurable;
+    this.durableName = durableName;
+    this.peerLogs = peerLogs;
     logs = copyLogs(checkpoint);
     batch = new SourceBatch(logs.keySet(), this);
   }
@@ -45,10 +56,10 @@ final class LogFollower implements SourceBatch.Consumer, SourceBatch.StateHolder
   void pollReader() throws IOException {
     if (reader == null) {
       reader =
-          isDurable && source instanceof LogRetention retention
-              ? retention.openDurableReader(DURABLE_READER_NAME, logs.keySet(), listResumePoints())
+          durableName != null && source instanceof LogRetention retention
+              ? retention.openDurableReader(durableName, logs.keySet(), listResumePoints())
               : source.openReader(
-                  isDurable ? DURABLE_READER_NAME : "scan", logs.keySet(), listResumePoints());
+                  requireNonNullElse(durableName, "scan"), logs.keySet(), listResumePoints());
     }
     batch.pollReader(reader, Duration.ZERO, READ_TIMEOUT);
   }
@@ -79,7 +90,16 @@ final class LogFollower implements SourceBatch.Consumer, SourceBatch.StateHolder
 
   @Override
   public TransferResult requestTransfer(ShardId shard, String historyId, long minPosition) {
-    return new TransferResult.Unavailable();
+    FollowedLog peerLog = peerLogs.get().get(shard);
+    ResumePoint point = peerLog == null ? null : peerLog.findResumePoint().orElse(null);
+    if (peerLog == null
+        || point == null
+        || !(point.historyId() + ".").startsWith(historyId + ".")
+        || point.position() < minPosition) {
+      return new TransferResult.Unavailable();
+    }
+    logs.put(shard, peerLog.copyThroughHead());
+    return new TransferResult.Completed(point);
   }
 
   @Override

@@ -21,6 +21,11 @@ public abstract class RandomizedSourceContract {
     return 60;
   }
 
+  /** Returns whether two readers take turns, and continue from each other's states. */
+  protected boolean hasPeer() {
+    return false;
+  }
+
   @TestFactory
   protected Stream<DynamicTest> followsRandomOperations() {
     return Seeds.selectSeeds(listSeeds())
@@ -30,7 +35,7 @@ public abstract class RandomizedSourceContract {
   private void runSeed(long seed) throws Exception {
     SourceFixture fixture = createFixture();
     try (AutoCloseable _ = fixture::close;
-        SourceRun run = new SourceRun(fixture, seed)) {
+        SourceRun run = new SourceRun(fixture, seed, hasPeer())) {
       run.runSteps(getStepCount());
     }
   }

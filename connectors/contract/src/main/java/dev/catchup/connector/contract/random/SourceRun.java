@@ -7,15 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.catchup.spi.ShardId;
 import dev.catchup.spi.source.LogRetention;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One seed of {@link RandomizedSourceContract}. */
 final class SourceRun implements AutoCloseable {
   private static final int KEY_COUNT = 12;
+
+  /** The peer's state stays outdated in most steps. */
+  private static final long PEER_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final SourceFixture fixture;
   private final Scenario scenario;
@@ -26,26 +32,34 @@ final class SourceRun implements AutoCloseable {
 
   private final List<Map<ShardId, FollowedLog>> checkpoints = new ArrayList<>();
   private @Nullable Map<ModelKey, String> snapshotRecords;
-  private LogFollower follower;
+
+  /** Of the agents, with the one that the steps use first. */
+  private final List<String> agentNames;
+
+  private final Map<String, LogFollower> followersByName = new TreeMap<>();
   private int lastValue;
 
-  SourceRun(SourceFixture fixture, long seed) throws Exception {
+  SourceRun(SourceFixture fixture, long seed, boolean hasPeer) throws Exception {
     this.fixture = fixture;
     scenario = new Scenario(seed);
     for (int shard = 0; shard < fixture.getShardCount(); shard++) {
       emptyLogs.put(ShardId.of(shard), new FollowedLog(fixture.hasCrossShardEntries()));
     }
     checkpoints.add(emptyLogs);
-    follower = new LogFollower(fixture.configureSource(), true, emptyLogs);
+    agentNames = new ArrayList<>(hasPeer ? List.of("follower", "peer") : List.of("follower"));
+    for (String name : agentNames) {
+      startFollower(name, emptyLogs);
+    }
   }
 
   void runSteps(int stepCount) {
     scenario.addStep(12, "write", () -> writeRecords(drawKeys(), true));
     scenario.addStep(4, "delete", () -> writeRecords(drawKeys(), false));
-    scenario.addStep(6, "verify", () -> verifyFollower(follower));
-    scenario.addOptionalStep(3, "poll once", this::pollOnce);
+    scenario.addStep(6, "verify", () -> verifyFollower(getFollower()));
+    scenario.addOptionalStep(3, "poll once", () -> pollOnce(getFollower()));
     scenario.addOptionalStep(1, "verify a new reader", this::verifyNewReader);
-    scenario.addOptionalStep(3, "checkpoint", () -> checkpoints.add(follower.createCheckpoint()));
+    scenario.addOptionalStep(
+        3, "checkpoint", () -> checkpoints.add(getFollower().createCheckpoint()));
     scenario.addOptionalStep(3, "resume the last checkpoint", () -> restart(checkpoints.getLast()));
     scenario.addOptionalStep(
         1, "resume any checkpoint", () -> restart(scenario.drawElement(checkpoints)));
@@ -68,21 +82,30 @@ final class SourceRun implements AutoCloseable {
     fixture
         .listOperations()
         .forEach(operation -> scenario.addOptionalStep(1, operation.name(), operation.action()));
+    if (agentNames.size() > 1) {
+      scenario.addStep(6, "change to the peer", () -> Collections.rotate(agentNames, 1));
+      scenario.addOptionalStep(
+          2,
+          "resume the peer's state",
+          () -> restart(getFollower(agentNames.getLast()).createCheckpoint()));
+    }
     scenario.runSteps(
         stepCount,
         new StoreOperation(
             "verify, and verify a new reader",
             () -> {
-              verifyFollower(follower);
+              followersByName.values().forEach(this::verifyFollower);
               verifyNewReader();
             }));
   }
 
   @Override
   public void close() throws Exception {
-    follower.close();
+    for (LogFollower follower : followersByName.values()) {
+      follower.close();
+    }
     if (fixture.configureSource() instanceof LogRetention retention) {
-      waitUntil(() -> retention.dropDurableReader(LogFollower.DURABLE_READER_NAME));
+      agentNames.forEach(name -> waitUntil(() -> retention.dropDurableReader(name)));
     }
   }
 
@@ -124,18 +147,38 @@ final class SourceRun implements AutoCloseable {
     saveSnapshot(backup);
     restoreSnapshot(backup);
     writeRecords(keys, true);
-    verifyFollower(follower);
-    checkpoints.add(follower.createCheckpoint());
+    verifyFollower(getFollower());
+    checkpoints.add(getFollower().createCheckpoint());
     restoreSnapshot(backup);
     writeRecords(keys, true);
   }
 
   private void restart(Map<ShardId, FollowedLog> checkpoint) throws Exception {
-    follower.close();
-    follower = new LogFollower(fixture.configureSource(), true, checkpoint);
+    getFollower().close();
+    startFollower(agentNames.getFirst(), checkpoint);
   }
 
-  private void pollOnce() {
+  private void startFollower(String name, Map<ShardId, FollowedLog> checkpoint) throws Exception {
+    Supplier<Map<ShardId, FollowedLog>> peerLogs =
+        () ->
+            agentNames.stream()
+                .filter(other -> !other.equals(name))
+                .map(other -> getFollower(other).getLogs())
+                .findFirst()
+                .orElse(Map.of());
+    followersByName.put(
+        name, new LogFollower(fixture.configureSource(), name, checkpoint, peerLogs));
+  }
+
+  private LogFollower getFollower() {
+    return getFollower(agentNames.getFirst());
+  }
+
+  private LogFollower getFollower(String name) {
+    return requireNonNull(followersByName.get(name));
+  }
+
+  private static void pollOnce(LogFollower follower) {
     try {
       follower.pollReader();
     } catch (IOException _) {
@@ -144,7 +187,7 @@ final class SourceRun implements AutoCloseable {
   }
 
   private void verifyNewReader() throws Exception {
-    try (LogFollower scan = new LogFollower(fixture.configureSource(), false, emptyLogs)) {
+    try (LogFollower scan = new LogFollower(fixture.configureSource(), null, emptyLogs, Map::of)) {
       verifyFollower(scan);
     }
   }
@@ -156,6 +199,12 @@ final class SourceRun implements AutoCloseable {
     waitUntil(
         () -> {
           verified.pollReader();
+          // A reader may wait for the snapshot of its peer.
+          if (agentNames.size() > 1 && System.nanoTime() - startNanos > PEER_DELAY_NANOS) {
+            followersByName.values().stream()
+                .filter(follower -> !follower.equals(verified))
+                .forEach(SourceRun::pollOnce);
+          }
           verified
               .getLogs()
               .forEach(
