@@ -40,7 +40,7 @@ so the cursor now follows such a row to the head.
 - A finding of a busy lost row changes its key, and so is committed again, in each round.
 - `verify` audits a whole table against the log if a differing row has vanished before the copy showed it, or if the number of equal rows was changing.
   That needs the privileges of its third step.
-- A deferrable key has no links, because its changes are reduced per transaction. Nor has a Kafka topic.
+- A deferrable key has links only for the net updates of a transaction ([record-r10-8](bugs/record-r10-8.md)). A Kafka topic has none.
 - Checkpoints are version 9. Evaluations and the standby's feed have one more field each.
 
 ## Equal rows need an exact position

@@ -2,9 +2,9 @@
 
 - IDs: record-r10-1
 - Severity: B
-- Status: open
-- Test: none yet
-- Cases: `postgresql-switchover-with-overlap`
+- Status: fixed
+- Test: ReplacedServerTest; the fault case `postgresql-switchover-with-overlap`
+- Cases: none
 
 Found by a model-run test of 18d487a9.
 

@@ -2,9 +2,9 @@
 
 - IDs: record-r10-7
 - Severity: A
-- Status: open
-- Test: none yet
-- Cases: `postgresql-switched-source-address`, `postgresql-switched-copy-address`
+- Status: fixed
+- Test: ReplacedServerTest; the fault cases `postgresql-switched-source-address` and `postgresql-switched-copy-address`
+- Cases: none
 
 Found by a model-run test of 18d487a9.
 

@@ -2,9 +2,9 @@
 
 - IDs: record-r10-8
 - Severity: A
-- Status: open
-- Test: none yet
-- Cases: `lost-row-with-deferrable-key`
+- Status: fixed
+- Test: DeferredKeyUpdateTest; the fault case `lost-row-with-deferrable-key`
+- Cases: none
 
 Found by a model-run test of 18d487a9.
 
