@@ -100,6 +100,14 @@ class SimulationTest {
     Simulation.runSeed(90090276, null);
   }
 
+  /** Expected to fail (replay-r10-2): a slow worker undoes the match, and makes the next one. */
+  @ParameterizedTest
+  @ValueSource(longs = {220001399, 220003020, 220004074})
+  void failsForAMatchThatAnEarlierRoundTookFromTheWatermark(long seed) {
+    assertThatThrownBy(() -> Simulation.runSeed(seed, null))
+        .hasMessageContaining("P1_VERIFIED_POSITION_IS_REACHED");
+  }
+
   @Test
   void tellsReplaysOfALogFromDamage() {
     List<String> failures = new ArrayList<>();
