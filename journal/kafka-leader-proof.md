@@ -27,6 +27,16 @@ A broker sets it before it changes its partitions, so only the previous value co
 A head waits for the other brokers' turns: 133 ms with three. While a replica is down, heads are up to 1.2 s older, and up to 3 s with 100 agents or more, whose queries are spaced to 50 a second or one in 2 s each.
 A lease used to cover a failover of the controller beside a dead replica; verdicts now age for that time.
 
+One reader of idle partitions was timed for 8 s, twice, on four cores of a busy machine, with three brokers without their C2 compiler. One replica needs no check, so it stands for the former reader without its queries; that reader itself was not run.
+
+| CPU milliseconds per second | One replica | Three replicas |
+|---|---|---|
+| 600 partitions: the reader | 84, 87 | 130, 122 |
+| 600 partitions: the brokers, above their idle load | 38, 27 | 93, 60 |
+| 64 partitions: the reader, second run | 30 | 30 |
+
+So a partition costs its reader about 70 µs more per second, whatever its writes. The writers' latency was not measured again.
+
 **What remains.**
 
 - If the leader and all replicas that the reader knows miss the same election, they confirm each other. That takes a reassignment to other brokers. Their answers equal those of a cluster whose controllers are down,
