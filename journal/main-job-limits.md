@@ -138,3 +138,20 @@ Agents now have the monitors' occupancy threshold, and file scrubs reuse their b
 
 The first run lost 391 s to its host. The third row is the buffers' own gain; the threshold's is not isolated, and it probably causes the fourth. Against the release's three runs above, which did not alternate with these,
 the auditor now uses 4% more CPU time at the median, and the source agents 7%.
+
+## The flood on one machine
+
+`skips-at-peak.yaml` ran three times at `18db945d` on an otherwise idle machine of 32 vCPUs, without the release beside it. **All three failed.** The load's own latency shows that the stores were saturated.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Time lost to the host (s); the load's p99 (s) | 552; 19 | 804; 11 | 279; 9 |
+| Fresh verdicts (%); longest time without one (s) | 99.61; 58 | 99.70; 149 | 99.98; 80 |
+| Skip under `max_applied`, max (s) | 60.2 | 58.0 | 50.3 |
+| Damaged record, p50 / p99 (s) | 1.4 / 7.4 | 1.6 / 14.3 | 1.1 / 3.4 |
+| 300,000 skips in a row (s) | 37 | 109 | 22 |
+| Late gaps; late closures | 0; 132 | 5,410; 83 | 0; 145 |
+
+The first late gap and the first late closure of each run were in the hot shard with the 300,000 skips. The third run also [overstated one lag](bugs/flood-r10-1.md).
+
+**A question for separate machines.** Is that shard slow only for lack of CPU time, or have the fixes since `76f5ba56`, which named those skips in 3.6 s, slowed it?

@@ -14,4 +14,4 @@ Source agents were also [behind](scale-r7-4.md), and many failed requests were t
 
 **Now.** `skips-at-peak.yaml` passed its one run on 15 machines at `8c51d7ff`: skips in 48.9 s at most, lone faults in 1.6 s at p99, no late closure, and 100.000% fresh. A second run, at `76f5ba56`, passed with 50.6 s and 2.4 s, which miss the goals of 50 s and 2 s.
 
-**What remains.** It has not been repeated on one machine, where it failed too. A smaller flood on four saturated cores passed the checker in both runs of the final design, but one of them took 51.4 s for a skip, and 3.3 s at p99 for lone faults.
+**What remains.** On one machine it [fails three of three runs](../main-job-limits.md#the-flood-on-one-machine), mainly in the hot shard. A smaller flood on four saturated cores passed the checker in both runs of the final design, but one of them took 51.4 s for a skip, and 3.3 s at p99 for lone faults.
