@@ -48,7 +48,7 @@ The reverse was [tables-r7-10](bugs/tables-r7-10.md): no read could show that a 
 
 A view without a count pays one loop over its nodes per round. With a count, every 2.25 s a round examines at most 1,024 pending entries, and asks for the cells
 of at most 1,024 records that were rewritten within `gap_timeout` and differ from the watermark's version. A watermark that is saved less often than `max_lag` shows as lag.
-The votes are in the source agent's session, so a failover delays these answers by about half of `gap_timeout`.
+That bound was not timed. The votes are in the source agent's session, so a failover delays these answers by about half of `gap_timeout`.
 
 ## What two truths remain
 
