@@ -2,7 +2,7 @@
 
 - IDs: record-r10-1
 - Severity: B
-- Status: fixed
+- Status: open, partly fixed
 - Test: ReplacedServerTest; the fault case `postgresql-switchover-with-overlap`
 - Cases: none
 
@@ -19,5 +19,6 @@ If the agent knows none of the keys, the lookup is made without any.
 
 Failing the lookup alone would not do, since a failed lookup blocks no finding.
 
-**Cost.** While gaps appear, up to one login per second to each host. A host that does not answer delays such a lookup by 0.5 s. A lookup within a second of another one probes nothing, so a switchover during other gaps
-can still give a finding.
+**Cost.** While gaps appear, up to one login per second to each host. A host that does not answer delays such a lookup by 0.5 s.
+
+**What remains.** Read, not run: a lookup within a second of another one probes nothing, so a switchover during other gaps can still give a finding.

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,9 @@ final class GapSuccession {
   private final long lastWatermark;
   private final Map<KeyId, List<KeyId>> presentKeysByKey = new LinkedHashMap<>();
   private final Set<KeyId> newAbsentRows = new HashSet<>();
+
+  /** The position of each ended gap that a corrupt record of the same row may continue. */
+  private final Map<KeyId, Long> endedPositionsByKey = new LinkedHashMap<>();
 
   /** The ended gaps that any absent row may continue. */
   private final Set<KeyId> ambiguousKeys = new HashSet<>();
@@ -116,6 +120,17 @@ final class GapSuccession {
       if (sent.mayLackOtherRow) {
         ambiguousKeys.add(key);
       }
+    }
+  }
+
+  static boolean isWrongRow(KeyState state) {
+    return isCorruption(state) || isAbsence(state);
+  }
+
+  /** Takes a reported key that is correct now. */
+  void addEndedGap(KeyId key, SentState sent) {
+    if (source.getHistory().hasKeyUpdates() && sent.wrongRowPosition != Positions.NONE) {
+      endedPositionsByKey.put(key, sent.wrongRowPosition);
     }
   }
 
@@ -189,6 +204,7 @@ final class GapSuccession {
       offerReportedKeys(sentStates);
     }
     moveLinkedRows(sentStates);
+    moveCorruptRows(sentStates);
     moveRemainingAbsences();
     return moves;
   }
@@ -209,7 +225,7 @@ final class GapSuccession {
     // lost one whose key its own row has taken. Only the gap table knows which keys have one.
     sentStates.entrySet().stream()
         .limit(isExact || presentKeysByKey.isEmpty() ? 0 : MAX_OFFER_COUNT)
-        .filter(to -> isAbsence(to.getValue()))
+        .filter(to -> isAbsence(to.getValue().state))
         .forEach(
             to ->
                 presentKeysByKey.keySet().stream()
@@ -218,8 +234,32 @@ final class GapSuccession {
                     .forEach(key -> moves.add(new GapMove(key, to.getKey(), false))));
   }
 
-  private static boolean isAbsence(SentState sent) {
-    return sent.state != null && isIncorrect(sent) && sent.state.kind() == GapKind.ABSENT;
+  /**
+   * An update of a key may leave a wrong value in its row. That row counts as absent while its
+   * record is under another key than the cursor's.
+   */
+  private void moveCorruptRows(Map<KeyId, SentState> sentStates) {
+    Predicate<KeyId> isCorrupt =
+        key -> sentStates.containsKey(key) && isCorruption(sentStates.get(key).state);
+    endedPositionsByKey.forEach(
+        (key, position) -> {
+          KeyId laterKey = model.getRows().findLaterKey(key, position, isCorrupt);
+          if (laterKey != null) {
+            moves.add(new GapMove(key, laterKey, true));
+          }
+        });
+  }
+
+  private static boolean isAbsence(@Nullable KeyState state) {
+    return hasKind(state, GapKind.ABSENT);
+  }
+
+  private static boolean isCorruption(@Nullable KeyState state) {
+    return hasKind(state, GapKind.CORRUPT);
+  }
+
+  private static boolean hasKind(@Nullable KeyState state, GapKind kind) {
+    return state != null && state.type() == KeyState.Type.INCORRECT && state.kind() == kind;
   }
 
   /** Returns the contents that the first entries above the watermark add or remove. */

@@ -54,9 +54,13 @@ final class KeyReporter {
     /** Whether a round has found the key correct, but not shown its gap repaired. */
     boolean wasUnproven;
 
+    /** That of the last state if the record was corrupt or absent; otherwise NONE. */
+    long wrongRowPosition = Positions.NONE;
+
     /** Keeps what {@link GapSuccession} needs once the gap of {@code key} has ended. */
     void recordRow(Deviation key, KeyState reported) {
       gapValidUntil = GapSuccession.canMove(reported) ? reported.validUntil() : Positions.MAX;
+      wrongRowPosition = GapSuccession.isWrongRow(reported) ? reported.position() : Positions.NONE;
       rowFingerprint = key.getRowFingerprint();
       rowPosition = key.cursorVersion.position();
       mayLackOtherRow = key.isRowAbsent && key.needsOtherRecord;
@@ -370,6 +374,7 @@ final class KeyReporter {
     if (sent.gapValidUntil != Positions.MAX && model.getDeviations().containsKey(key)) {
       succession.followRow(key, sent);
     }
+    succession.addEndedGap(key, sent);
     boolean provesRepair =
         !isRowUnknown && !(request.isKeyless() && succession.mayHaveMovedUnseen(key, sent));
     KeyState unproven = KeyState.createCorrect(state.held(), Positions.NONE, state.traitMask());

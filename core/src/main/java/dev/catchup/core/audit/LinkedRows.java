@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,6 +156,25 @@ final class LinkedRows {
       }
     }
     return keys;
+  }
+
+  /**
+   * Returns the first key that meets {@code condition}, of those that updates give the row which
+   * had {@code key} at {@code position}; or null.
+   */
+  @Nullable KeyId findLaterKey(KeyId key, long position, Predicate<KeyId> condition) {
+    remainingStepCount = MAX_STEP_COUNT;
+    SourceVersion version =
+        source.findVersionAsOf(source.getLatestVersion(key, projection), projection, position);
+    long removal = findRemoval(key, version.entryIndex());
+    for (long entry; removal != NO_ENTRY && (entry = findSuccessor(removal)) != NO_ENTRY; ) {
+      KeyId laterKey = history.getKey(entry);
+      if (condition.test(laterKey)) {
+        return laterKey;
+      }
+      removal = findRemoval(laterKey, entry);
+    }
+    return null;
   }
 
   /**

@@ -1,12 +1,11 @@
 package dev.catchup.core.gap;
 
 import dev.catchup.core.report.GapGroup;
+import dev.catchup.core.report.GapKind;
 import dev.catchup.core.round.KeyReport.GapMove;
 import dev.catchup.core.round.KeyState;
 
-/**
- * Gives a gap, with its age and its group, to the key under which its row is absent or extra now.
- */
+/** Gives a gap, with its age and its group, to the key under which its row is wrong now. */
 final class GapMover {
   private GapMover() {}
 
@@ -20,7 +19,7 @@ final class GapMover {
         || !(move.keepsAge() || gap.hasGroup())
         || from.state().type() != KeyState.Type.CORRECT
         || to == null
-        || to.state().kind() != gap.kind()
+        || !(to.state().kind() == gap.kind() || isCorruptRowOf(gap, to.state()))
         || (to.gap() != null && (!gap.hasGroup() || to.getGroupId() != GapGroup.NO_ID))
         || !to.isStateCurrent()) {
       return;
@@ -32,5 +31,9 @@ final class GapMover {
         new TrackedKey(
             to.state(), true, gap.withPosition(position, to.state().validUntil()), facts));
     rows.putRow(from.withGap(null));
+  }
+
+  private static boolean isCorruptRowOf(Gap gap, KeyState state) {
+    return gap.kind() == GapKind.ABSENT && state.kind() == GapKind.CORRUPT;
   }
 }

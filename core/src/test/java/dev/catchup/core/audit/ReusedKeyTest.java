@@ -24,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReusedKeyTest {
   private record Move(long position, int fromKey, int toKey) {}
 
+  private static final int WRONG_VALUE = 99;
+
   private final Map<Integer, Integer> sourceRows = new TreeMap<>();
   private final Map<Integer, Integer> copyRows = new TreeMap<>();
   private final Deque<Move> pending = new ArrayDeque<>();
@@ -89,6 +91,45 @@ class ReusedKeyTest {
     AuditResult result = fixture.runRounds(3);
     assertThat(result.gaps().groups()).isEmpty();
     assertThat(result.progress().verifiedPosition()).isEqualTo(fixture.head);
+  }
+
+  @Test
+  void keepsFindingOfCorruptRowWhoseKeyIsUpdated() {
+    loadTable(true, 2, 2);
+    putCopyRow(0, WRONG_VALUE);
+    List<Long> groupIds = AuditFixture.listGroupIds(fixture.runRounds(2));
+    assertThat(groupIds).hasSize(1);
+
+    moveRow(0, 2);
+    applyMoves(0, 0);
+    assertThat(AuditFixture.listGroupIds(fixture.runRounds(3))).isEqualTo(groupIds);
+
+    putCopyRow(2, sourceRows.get(2));
+    assertThat(fixture.runRounds(2).gaps().groups()).isEmpty();
+  }
+
+  /** Each round finds the row under a key that it has never had. */
+  @Property(tries = 200, seed = "1", shrinking = ShrinkingMode.OFF)
+  void keepsFindingOfCorruptRowUnderKeyUpdates(@ForAll @LongRange(max = Long.MAX_VALUE) long seed) {
+    Random random = new Random(seed);
+    loadTable(random.nextBoolean(), 2, 2);
+    int maxLag = random.nextInt(1, 4);
+    putCopyRow(1, WRONG_VALUE);
+    int key = 1;
+    List<Long> groupIds = AuditFixture.listGroupIds(fixture.runRounds(60));
+    assertThat(groupIds).hasSize(1);
+    for (int round = 0; round < 20; round++) {
+      for (int count = random.nextInt(3, 6); count > 0; count--) {
+        moveRow(key, ++key);
+      }
+      applyMoves(random.nextInt(maxLag), random.nextInt(maxLag));
+      assertThat(AuditFixture.listGroupIds(fixture.runRound())).containsAll(groupIds);
+    }
+
+    applyMoves(0, 0);
+    assertThat(AuditFixture.listGroupIds(fixture.runRounds(3))).hasSize(1);
+    putCopyRow(key, sourceRows.get(key));
+    assertThat(fixture.runRounds(3).gaps().groups()).isEmpty();
   }
 
   /** The copy trails the source, and its watermark trails the copy. */
