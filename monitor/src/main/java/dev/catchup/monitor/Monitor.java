@@ -118,10 +118,12 @@ public final class Monitor implements AutoCloseable {
     MonitorConfig node =
         config
             .findMonitor(nodeName)
+            .or(() -> SavedAddresses.findFormerMonitor(config, nodeName))
             .orElseThrow(
                 () -> new IllegalArgumentException("no monitor is named '" + nodeName + "'"));
     RatisStorage.checkAccess(node);
     Monitor monitor = new Monitor(config, node, spaceProbe);
+    SavedAddresses.saveAddresses(node);
     LOG.info(
         "Monitor {} serves {}://{}",
         nodeName,

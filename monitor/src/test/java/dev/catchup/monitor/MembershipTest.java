@@ -45,6 +45,20 @@ class MembershipTest extends ClusterFixture {
     openFinding(3, 2);
   }
 
+  /** The bug operator-r8-3. */
+  @Test
+  void replacesTheOnlyMonitorAlthoughItRestartsWithTheNewFile() throws Exception {
+    startCluster(1);
+    JsonNode findings = openFinding(0, 1);
+    cluster.stopMonitors(0);
+
+    cluster.setMonitors(1);
+    cluster.startMonitors(0, 1);
+
+    waitForMembers(1, 1);
+    assertFindingsAfterRestart(1, 1, findings);
+  }
+
   @Test
   void removesTheLeaderAndAFollower() throws Exception {
     startCluster(3);

@@ -3,8 +3,10 @@ package dev.catchup.cli.server;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
 import dev.catchup.monitor.Monitor;
+import dev.catchup.monitor.SavedAddresses;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
 /** Runs a monitor. */
@@ -14,7 +16,10 @@ import picocli.CommandLine.Command;
 public final class MonitorCommand extends NodeCommand {
   @Override
   List<String> listNodeNames(ClusterConfig config) {
-    return config.monitors().stream().map(MonitorConfig::name).toList();
+    Stream<MonitorConfig> former =
+        Stream.ofNullable(requestedName)
+            .flatMap(name -> SavedAddresses.findFormerMonitor(config, name).stream());
+    return Stream.concat(config.monitors().stream(), former).map(MonitorConfig::name).toList();
   }
 
   @Override

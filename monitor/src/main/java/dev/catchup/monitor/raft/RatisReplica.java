@@ -114,7 +114,7 @@ final class RatisReplica implements AutoCloseable {
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(context.node.name()))
-            .setGroup(RatisSettings.createGroup(context.groupId, context.getConfig()))
+            .setGroup(RatisSettings.createGroup(context.groupId, context.getConfig(), context.node))
             .setProperties(RatisSettings.createProperties(context.node))
             .setParameters(parameters)
             .setThreadGroup(threads)
@@ -131,7 +131,9 @@ final class RatisReplica implements AutoCloseable {
     RatisReplica replica = new RatisReplica(context);
     try {
       replica.server.start();
-      if (replica.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+      // Without a log that lists it, only the file makes a monitor a member.
+      if (replica.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
+          || (!context.isConfigured() && replica.getLastPosition().term() == 0)) {
         throw new NonMemberLogException();
       }
       replica.requests.pauseElections();

@@ -4,6 +4,7 @@ import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.MonitorConfig;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -28,9 +29,13 @@ final class RatisSettings {
   }
 
   /** Ratis uses these members only while its log is empty. */
-  static RaftGroup createGroup(RaftGroupId groupId, ClusterConfig config) {
-    return RaftGroup.valueOf(
-        groupId, config.monitors().stream().map(RatisSettings::createPeer).toList());
+  /** The members until the log states them. Ratis requires {@code node} to be among them. */
+  static RaftGroup createGroup(RaftGroupId groupId, ClusterConfig config, MonitorConfig node) {
+    List<MonitorConfig> monitors = new ArrayList<>(config.monitors());
+    if (config.findMonitor(node.name()).isEmpty()) {
+      monitors.add(node);
+    }
+    return RaftGroup.valueOf(groupId, monitors.stream().map(RatisSettings::createPeer).toList());
   }
 
   static RaftPeer createPeer(MonitorConfig monitor) {

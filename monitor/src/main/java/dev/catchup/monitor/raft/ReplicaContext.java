@@ -139,6 +139,10 @@ public final class ReplicaContext implements AutoCloseable {
         .forEach(status -> suspectLoss(RecoveryCodec.decodePosition(status.getSuspectedLoss())));
   }
 
+  boolean isConfigured() {
+    return config.findMonitor(node.name()).isPresent();
+  }
+
   List<String> listConfiguredNames() {
     return config.monitors().stream().map(MonitorConfig::name).sorted().toList();
   }

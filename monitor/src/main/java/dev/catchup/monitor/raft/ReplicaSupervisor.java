@@ -117,7 +117,7 @@ final class ReplicaSupervisor implements AutoCloseable {
       stopReplica();
       return diskProblem;
     }
-    if (run == null && !context.listConfiguredNames().contains(context.node.name())) {
+    if (run == null && !context.isConfigured()) {
       return Optional.of(new Problem(Reason.NO_QUORUM, "this monitor was removed from 'monitors'"));
     }
     Run current = run == null ? startReplica() : run;
@@ -168,6 +168,9 @@ final class ReplicaSupervisor implements AutoCloseable {
     try {
       replica = openReplica();
     } catch (NonMemberLogException e) {
+      if (!context.isConfigured()) {
+        throw new IOException("this monitor was removed from 'monitors', and is no member", e);
+      }
       // It was removed, or stopped while it joined. The members have every committed entry.
       LOG.warn("Replacing the log: {}", e.getMessage());
       archiveStorage();
