@@ -114,8 +114,8 @@ public final class PostgresRowHashReader implements RowHashReader {
     }
     List<String> values = new ArrayList<>(RowHashQuery.decodeKey(layout, keyHandle));
     for (int index = 0; index < values.size(); index++) {
-      if (locator.getPrototype().hasShortestKeys()
-          && RowHashQuery.isUnscaledKey(layout, index)
+      if (RowHashQuery.isUnscaledKey(layout, index)
+          && locator.getPrototype().keySpelling().isShortest()
           && values.get(index).contains(".")) {
         values.set(index, NumberForm.SHORTEST.formatNumber(new BigDecimal(values.get(index))));
       }

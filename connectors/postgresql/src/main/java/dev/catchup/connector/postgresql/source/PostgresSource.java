@@ -215,7 +215,11 @@ public final class PostgresSource
     if (!(reloaded instanceof PostgresSource other)
         || !listSettings().equals(other.listSettings())
         || !database.hasSameTarget(other.database)
-        || !getPrimary().hasSameTarget(other.getPrimary())) {
+        || !getPrimary().hasSameTarget(other.getPrimary())
+        || !locator
+            .getPrototype()
+            .keySpelling()
+            .adoptSpelling(other.locator.getPrototype().keySpelling())) {
       return false;
     }
     database.adoptCredentials(other.database);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the table's name as in SQL
  * @param subset null unless only these keys are read
- * @param hasShortestKeys see {@link dev.catchup.spi.source.ShortestKeySource}
+ * @param keySpelling one instance for all tables of a source
  */
 public record TableLocation(
     Database database,
@@ -28,7 +28,7 @@ public record TableLocation(
     Backoff backoff,
     Selection selection,
     @Nullable KeySubset subset,
-    boolean hasShortestKeys) {
+    KeySpelling keySpelling) {
   /** How the options select a table. */
   public enum Selection {
     NUMBER,
@@ -82,21 +82,31 @@ public record TableLocation(
           "max_retained_wal_mib", "option 'max_retained_wal_mib' must be positive");
     }
     return new TableLocation(
-        database, name, maxRetainedWalMib, new Backoff(), Selection.NUMBER, null, false);
+        database,
+        name,
+        maxRetainedWalMib,
+        new Backoff(),
+        Selection.NUMBER,
+        null,
+        new KeySpelling(false));
   }
 
   TableLocation withSubset(KeySubset newSubset) {
     return new TableLocation(
-        database, name, maxRetainedWalMib, backoff, selection, newSubset, hasShortestKeys);
+        database, name, maxRetainedWalMib, backoff, selection, newSubset, keySpelling);
   }
 
-  TableLocation withShortestKeys() {
-    return new TableLocation(database, name, maxRetainedWalMib, backoff, selection, subset, true);
+  TableLocation withKeySpelling(KeySpelling newSpelling) {
+    return new TableLocation(
+        database, name, maxRetainedWalMib, backoff, selection, subset, newSpelling);
   }
 
   /** Returns {@code schema} with the spelling that this table's keys have. */
   public TableSchema spellKeys(TableSchema schema) {
-    if (!hasShortestKeys || schema.isMultiset()) {
+    if (schema.isMultiset()
+        || schema.listKeyColumns().stream()
+            .noneMatch(column -> column.type().equals(NumberForm.UNSCALED_TYPE))
+        || !keySpelling.isShortest()) {
       return schema;
     }
     List<String> keyNames = schema.listKeyNames();

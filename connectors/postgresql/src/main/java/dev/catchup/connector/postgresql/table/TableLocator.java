@@ -14,6 +14,7 @@ import dev.catchup.spi.ShardId;
 import dev.catchup.spi.ShardTemplate;
 import dev.catchup.spi.TablePatterns;
 import dev.catchup.spi.verify.KeySubset;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -66,7 +67,7 @@ public final class TableLocator {
                             new Backoff(),
                             selection,
                             null,
-                            prototype.hasShortestKeys())));
+                            prototype.keySpelling())));
   }
 
   /** Returns empty if the options have {@code table} instead. */
@@ -89,7 +90,8 @@ public final class TableLocator {
     }
     SortedMap<Integer, TableLocation> tables =
         TableLocation.parseOptions(options, database, numbers);
-    return new TableLocator(tables.firstEntry().getValue(), tables, null, Map.of());
+    return new TableLocator(tables.firstEntry().getValue(), tables, null, Map.of())
+        .withKeySpelling(new KeySpelling(false));
   }
 
   /** Returns the name of a table in verdicts, which quotes only what has a dot or a quote. */
@@ -135,9 +137,17 @@ public final class TableLocator {
   }
 
   public TableLocator withShortestKeys() {
+    return withKeySpelling(new KeySpelling(true));
+  }
+
+  private TableLocator withKeySpelling(KeySpelling spelling) {
+    // Shards with one table share its instance.
+    Map<String, TableLocation> respelled = new HashMap<>();
+    UnaryOperator<TableLocation> respell =
+        table -> respelled.computeIfAbsent(table.name(), _ -> table.withKeySpelling(spelling));
     return new TableLocator(
-        prototype.withShortestKeys(),
-        new TreeMap<>(Maps.transformValues(tablesByNumber, TableLocation::withShortestKeys)),
+        respell.apply(prototype),
+        new TreeMap<>(Maps.transformValues(tablesByNumber, respell::apply)),
         patterns,
         subsetsByShard);
   }
