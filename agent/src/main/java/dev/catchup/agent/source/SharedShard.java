@@ -173,11 +173,21 @@ public record SharedShard(
           && target.shard.callExclusively(this::extendHistory);
     }
 
+    @Override
+    public boolean conflictsWithShard() {
+      return target.shard.callExclusively(
+          shard -> shard.hasReached(saved.resumePoint().position()) && hasConflict(shard));
+    }
+
+    private boolean hasConflict(ShardState shard) {
+      return !target.hasSameDocumentForm.test(
+              saved.resumePoint(), shard.findResumePoint().orElseThrow())
+          || hasOtherRecords(shard.getRecords());
+    }
+
     private boolean extendHistory(ShardState shard) {
       if (!shard.hasReached(saved.resumePoint().position())
-          || !target.hasSameDocumentForm.test(
-              saved.resumePoint(), shard.findResumePoint().orElseThrow())
-          || hasOtherRecords(shard.getRecords())
+          || hasConflict(shard)
           || !saved.state().appendEntriesOf(shard.getRecords())) {
         return false;
       }

@@ -50,6 +50,22 @@ class HistoryComparisonTest {
     assertThat(comparison.findRedirect(own, "view", createStart(2), 0)).isPresent();
   }
 
+  /** The bug operator-r10-4. */
+  @Test
+  void waitsForNoPeerWhoseHistoryConflictsUntilItMeetsAnotherHole() {
+    HistoryComparison comparison = new HistoryComparison(Duration.ofSeconds(1));
+    List<PeerStatus> peers = List.of(new PeerStatus(PEER, createStatus(0, false)));
+    comparison.compareHistories(createStatus(90, true), peers, 0);
+    assertThat(comparison.findUsableDonor(createStatus(90, true))).contains(PEER);
+
+    comparison.recordConflict(PEER);
+    comparison.compareHistories(createStatus(90, true), peers, 1);
+    assertThat(comparison.findUsableDonor(createStatus(90, true))).isEmpty();
+
+    comparison.compareHistories(createStatus(95, true), peers, 2);
+    assertThat(comparison.findUsableDonor(createStatus(95, true))).contains(PEER);
+  }
+
   private static CopySnapshotProto createStart(long instanceId) {
     CopySnapshotProto.Builder snapshot = CopySnapshotProto.newBuilder();
     snapshot.getStartBuilder().setInstanceId(instanceId);

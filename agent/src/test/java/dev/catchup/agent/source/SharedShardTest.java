@@ -38,6 +38,7 @@ class SharedShardTest {
                 new CheckpointInput(new ByteArrayInputStream(bytes.toByteArray()), bytes.size()),
                 0);
 
+    assertThat(received.conflictsWithShard()).isEqualTo(!isExpected);
     assertThat(received.extendHistory()).isEqualTo(isExpected);
   }
 

@@ -32,6 +32,9 @@ public final class HistoryComparison {
 
   private List<PeerStatus> peers = List.of();
 
+  /** The snapshot position of each peer whose history did not continue this agent's. */
+  private final Map<NodeAddress, Long> conflictingSnapshots = new HashMap<>();
+
   /** Null unless the last poll has shown no peer that is starting, or has more history. */
   private @Nullable ShardStatus settledStatus;
 
@@ -97,8 +100,27 @@ public final class HistoryComparison {
   }
 
   /** Returns a peer whose last status is more complete than {@code own}. */
-  synchronized Optional<NodeAddress> findDonor(ShardStatus own) {
+  private Optional<NodeAddress> findDonor(ShardStatus own) {
     return findPeer(status -> status.isMoreComplete(own));
+  }
+
+  /** Like {@link #findDonor}, without the peers for whose history there is no point in waiting. */
+  public synchronized Optional<NodeAddress> findUsableDonor(ShardStatus own) {
+    return peers.stream()
+        .filter(peer -> peer.status().isMoreComplete(own))
+        .filter(
+            peer ->
+                !Long.valueOf(peer.status().snapshotPosition())
+                    .equals(conflictingSnapshots.get(peer.peer())))
+        .map(PeerStatus::peer)
+        .findFirst();
+  }
+
+  /** Records that the history of {@code peer} has other keys, hashes or records. */
+  public synchronized void recordConflict(NodeAddress peer) {
+    peers.stream()
+        .filter(polled -> polled.peer().equals(peer))
+        .forEach(polled -> conflictingSnapshots.put(peer, polled.status().snapshotPosition()));
   }
 
   /** Returns whether the last poll showed which history {@code peer} has. */
@@ -145,6 +167,7 @@ public final class HistoryComparison {
       lastHoleEndPosition = own.historyFloor();
       extensionNanos = null;
       redirectNanosByView.clear();
+      conflictingSnapshots.clear();
     }
   }
 

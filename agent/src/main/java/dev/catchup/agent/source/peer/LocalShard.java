@@ -23,6 +23,9 @@ public interface LocalShard {
      */
     boolean extendHistory();
 
+    /** Returns whether {@link #extendHistory} would fail at any later time too. */
+    boolean conflictsWithShard();
+
     void releaseMemory();
   }
 

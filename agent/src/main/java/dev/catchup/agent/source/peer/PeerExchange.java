@@ -87,7 +87,9 @@ public final class PeerExchange implements AutoCloseable {
     this.identity = identity;
     this.roundInterval = roundInterval;
     client = new PeerClient(transport, directory, identity);
-    transfers = new ShardTransfers(shards, client);
+    transfers =
+        new ShardTransfers(
+            shards, client, (shard, peer) -> getComparison(shard).recordConflict(peer));
     paths = new PathExchange(shards, client);
   }
 
@@ -184,9 +186,12 @@ public final class PeerExchange implements AutoCloseable {
     comparisons.remove(shard);
   }
 
-  /** Returns an agent that has history of the shard which this agent lacks and a copy needs. */
+  /**
+   * Returns an agent that has history of the shard which this agent lacks and can use, and a copy
+   * needs.
+   */
   public Optional<NodeAddress> findDonor(ShardId shard, ShardStatus own) {
-    return getComparison(shard).findDonor(own);
+    return getComparison(shard).findUsableDonor(own);
   }
 
   /** Returns whether the last poll has shown that {@code peer} is at the head of {@code shard}. */

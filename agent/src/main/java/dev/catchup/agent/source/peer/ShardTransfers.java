@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,12 +32,18 @@ final class ShardTransfers implements AutoCloseable {
 
   private final Map<ShardId, LocalShard> shards;
   private final PeerClient client;
+  private final BiConsumer<ShardId, NodeAddress> conflictListener;
   private final Map<ShardId, Request> requests = new ConcurrentHashMap<>();
   private final Map<ShardId, NodeAddress> extensions = new ConcurrentHashMap<>();
   private final PeriodicThread thread = new PeriodicThread("shard-transfer", this::runTransfers);
   private volatile @Nullable PeerStatuses statuses;
 
-  ShardTransfers(Map<ShardId, LocalShard> shards, PeerClient client) {
+  /** {@code conflictListener} learns of each peer whose history cannot extend that of a shard. */
+  ShardTransfers(
+      Map<ShardId, LocalShard> shards,
+      PeerClient client,
+      BiConsumer<ShardId, NodeAddress> conflictListener) {
+    this.conflictListener = conflictListener;
     this.shards = shards;
     this.client = client;
   }
@@ -143,6 +150,9 @@ final class ShardTransfers implements AutoCloseable {
   private void extendHistory(ShardId shard, NodeAddress peer) {
     ReceivedState state = fetchState(shard, peer).orElse(null);
     if (state != null && !state.extendHistory()) {
+      if (state.conflictsWithShard()) {
+        conflictListener.accept(shard, peer);
+      }
       state.releaseMemory();
       LOGGER.info("The history of shard {} does not continue that of {}", shard, peer.name());
     }
