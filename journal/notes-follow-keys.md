@@ -12,6 +12,7 @@ Model-run tests lost notes in eight ways (record-r7-9, record-r7-10, operator-r7
 
 1. **The agent keeps each finding until the leader releases it** (`FindingKeeper`), in a file that no setting invalidates. It does not
    ask why a finding has left its results. It returns it, and the leader commits it if the log lacks its group (`FindingRestorer`).
+   It also keeps those that the leader sends while a view-shard has no result (`SecondCopyPlanner`).
    From there on, adoption, `TableMoves` and merging treat it as any other finding, so a new seed or a rename needs no rule of its own.
 2. **An archived finding keeps its keys** (`FindingArchive`, 16 MiB). A finding of the same view and shard number with one of them inherits
    its notes and first-seen time, whichever of the two is committed first. So does a table that takes the name of one whose finding has moved.
@@ -37,7 +38,8 @@ Model-run tests lost notes in eight ways (record-r7-9, record-r7-10, operator-r7
 
 ## What remains
 
-- A later finding of an equal key inherits wrongly if that key was corrupt from its first write, or was wrong when its table was first read.
+- A later finding of an equal key inherits wrongly if that key was corrupt from its first write, or was wrong when its table was first read. If the archived finding's table is
+  still audited, "later" means first seen after it.
 - Once a group has lost a key to another table, keys that are repaired later are archived as `unresolved` too.
 - A finding that lists no keys is matched by its table's name or its record count.
 - An agent that has left the monitors' file, or is only a source agent now, is not asked for its findings.

@@ -2,10 +2,12 @@
 
 - IDs: operator-r10-6
 - Severity: C
-- Status: open
-- Test: its case, which is expected to fail
+- Status: fixed
+- Test: NoteDurabilityTest.passesANoteThatTheBackupLacksToADetachedPartition
 - Cases: `restore-during-partial-detach`
 
 Found by a model-run test of 18d487a9. It breaks `docs/tables.md`, as [operator-r10-2](operator-r10-2.md) does. It showed 3 of 3 times, and the control passed. The note stays on the finding of the other keys.
 
 **Cause, by reading.** `FindingReconciler.archiveRemovedKeys` copies the notes that the log has, without those that the same batch restores from the copy agent.
+
+**Fix.** It copies both. **Cost.** None.

@@ -4,6 +4,8 @@ import static dev.catchup.monitor.state.TaskGuard.guardTask;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.catchup.config.NodeAddress;
+import dev.catchup.core.finding.DetachedFindings;
+import dev.catchup.core.finding.RetainedFinding;
 import dev.catchup.core.verdict.MonitorState;
 import dev.catchup.monitor.state.SharedState;
 import dev.catchup.protocol.EvidenceClock;
@@ -23,6 +25,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -153,6 +156,11 @@ final class AgentPoller implements AutoCloseable {
     if (context.isLeader().getAsBoolean()) {
       request.addAllReleasedGroupIds(
           state.read(locked -> locked.listReleasedGroups(agentName, System.currentTimeMillis())));
+      List<RetainedFinding> copies = state.read(locked -> locked.listSecondCopies(agentName));
+      if (!copies.isEmpty()) {
+        request.setSecondCopies(
+            FindingCodec.encodeDetached(new DetachedFindings(List.of(), copies)));
+      }
       state
           .compute(locked -> locked.takeOffers(agentName))
           .forEach(

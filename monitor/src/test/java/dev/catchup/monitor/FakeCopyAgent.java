@@ -295,6 +295,7 @@ final class FakeCopyAgent extends ReportServiceGrpc.ReportServiceImplBase implem
               tableId,
               0,
               false,
+              false,
               false);
       details.put(
           gap.id(),

@@ -195,9 +195,7 @@ public final class FindingCodec {
 
   static GroupDetailsProto encodeDetails(GroupDetails details) {
     GroupDetailsProto.Builder proto =
-        GroupDetailsProto.newBuilder()
-            .setKeys(encodeKeys(details.keys()))
-            .setHasUnverifiedKey(details.hasUnverifiedKey());
+        GroupDetailsProto.newBuilder().setKeys(encodeKeys(details.keys()));
     if (details.metadata() != null) {
       proto.setMetadata(encodeMetadata(details.metadata()));
     }
@@ -207,8 +205,7 @@ public final class FindingCodec {
   static GroupDetails decodeDetails(GroupDetailsProto proto) {
     return new GroupDetails(
         decodeKeys(proto.getKeys()),
-        proto.hasMetadata() ? decodeMetadata(proto.getMetadata()) : null,
-        proto.getHasUnverifiedKey());
+        proto.hasMetadata() ? decodeMetadata(proto.getMetadata()) : null);
   }
 
   static SourceTableProto encodeTable(SourceTable table) {
@@ -234,7 +231,8 @@ public final class FindingCodec {
             .setHolderId(keys.holderId())
             .setDigest(keys.digest())
             .setWasWidened(keys.wasWidened())
-            .setIsConfirmedByTimeout(keys.isConfirmedByTimeout());
+            .setIsConfirmedByTimeout(keys.isConfirmedByTimeout())
+            .setHasUnverifiedKey(keys.hasUnverifiedKey());
     for (OwnedKey key : keys.listed()) {
       proto.addListed(
           OwnedKeyProto.newBuilder()
@@ -258,7 +256,8 @@ public final class FindingCodec {
         proto.getHolderId(),
         proto.getDigest(),
         proto.getWasWidened(),
-        proto.getIsConfirmedByTimeout());
+        proto.getIsConfirmedByTimeout(),
+        proto.getHasUnverifiedKey());
   }
 
   private static FindingMetadataProto encodeMetadata(FindingMetadata metadata) {

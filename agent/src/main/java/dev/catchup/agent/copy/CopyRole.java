@@ -11,6 +11,7 @@ import dev.catchup.config.AgentConfig;
 import dev.catchup.config.ClusterConfig;
 import dev.catchup.config.CopyConfig;
 import dev.catchup.core.finding.FindingOffer;
+import dev.catchup.core.finding.RetainedFinding;
 import dev.catchup.core.gap.GapLimits;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.TableBackup;
@@ -135,6 +136,11 @@ public final class CopyRole implements ReportSource {
   public void acceptOffer(String view, ShardId shard, FindingOffer offer) {
     services.findings().recordOffer(new ViewShard(view, shard), offer);
     findFollower(view, shard).ifPresent(follower -> follower.getStore().acceptOffer(shard, offer));
+  }
+
+  @Override
+  public void keepFindings(List<RetainedFinding> findings) {
+    services.findings().keepFindings(findings);
   }
 
   @Override

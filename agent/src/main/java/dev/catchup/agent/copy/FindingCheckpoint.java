@@ -6,6 +6,7 @@ import dev.catchup.agent.checkpoint.CheckpointFile;
 import dev.catchup.core.finding.DetachedFindings;
 import dev.catchup.core.finding.FindingKeeper;
 import dev.catchup.core.finding.FindingOffer;
+import dev.catchup.core.finding.RetainedFinding;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.AuditResult;
 import dev.catchup.protocol.FindingCodec;
@@ -45,6 +46,10 @@ final class FindingCheckpoint {
 
   synchronized void recordOffer(ViewShard viewShard, FindingOffer offer) {
     keeper.recordOffer(viewShard, offer, System.nanoTime());
+  }
+
+  synchronized void keepFindings(List<RetainedFinding> findings) {
+    keeper.keepFindings(findings, System.nanoTime());
   }
 
   synchronized void detachViewShard(ViewShard viewShard) {

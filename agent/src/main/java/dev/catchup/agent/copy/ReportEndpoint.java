@@ -58,6 +58,9 @@ public final class ReportEndpoint extends ReportServiceGrpc.ReportServiceImplBas
           new TableBackup(backup.getBackup().toByteArray())
               .withVerifiedPosition(backup.getHistoryId(), backup.getVerifiedPosition()));
     }
+    if (request.hasSecondCopies()) {
+      source.keepFindings(FindingCodec.decodeDetached(request.getSecondCopies()).changed());
+    }
     source.releaseFindings(request.getReleasedGroupIdsList());
     for (FindingOfferProto offer : request.getOffersList()) {
       ShardId shard = FindingCodec.decodeViewShard(offer.getViewShard()).shard();

@@ -1,6 +1,7 @@
 package dev.catchup.agent.copy;
 
 import dev.catchup.core.finding.FindingOffer;
+import dev.catchup.core.finding.RetainedFinding;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.spi.ShardId;
 import java.util.List;
@@ -14,6 +15,9 @@ public interface ReportSource {
   void restoreBackup(String view, ShardId shard, TableBackup backup);
 
   void acceptOffer(String view, ShardId shard, FindingOffer offer);
+
+  /** See {@link dev.catchup.core.finding.FindingKeeper#keepFindings}. */
+  void keepFindings(List<RetainedFinding> findings);
 
   /** See {@link dev.catchup.core.finding.FindingKeeper#releaseFindings}. */
   void releaseFindings(List<Long> groupIds);

@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A finding is <i>tracked</i> while the results of its view-shard list its group. Whatever ends
  * that, it is then <i>detached</i>: the agent returns it to the monitors until the leader releases
- * it. Not thread-safe.
+ * it. So is one that the leader has sent before any result. Not thread-safe.
  */
 public final class FindingKeeper {
   /** Only monitors of an earlier version release nothing. The oldest findings are dropped. */
-  private static final int MAX_DETACHED_COUNT = 1 << 15;
+  public static final int MAX_DETACHED_COUNT = 1 << 15;
 
   private record Detached(RetainedFinding retained, long changedNanos) {}
 
@@ -68,7 +68,10 @@ public final class FindingKeeper {
         RetainedFinding before = previous == null ? null : previous.remove(group.id());
         present.put(
             group.id(), replaceFinding(before, new RetainedFinding(finding, metadata.notes())));
-        detached.remove(group.id());
+        // Only a detached finding returns the notes that the result lacks.
+        detached.computeIfPresent(
+            group.id(),
+            (_, entry) -> metadata.notes().containsAll(entry.retained().notes()) ? null : entry);
       }
     }
     if (previous != null) {
@@ -104,6 +107,12 @@ public final class FindingKeeper {
             });
   }
 
+  /** Takes the open findings of view-shards for which the leader has no result. */
+  public void keepFindings(List<RetainedFinding> findings, long nowNanos) {
+    detachFindings(findings, nowNanos);
+    changeCount += findings.size();
+  }
+
   /** Records that the gap table of {@code viewShard} is discarded. */
   public void detachViewShard(ViewShard viewShard, long nowNanos) {
     Tracked last = tracked.remove(viewShard);
@@ -114,8 +123,12 @@ public final class FindingKeeper {
 
   /** Also restores the result of {@link #listFindings} after a restart. */
   public void detachFindings(Collection<RetainedFinding> findings, long nowNanos) {
-    findings.forEach(
-        retained -> detached.put(retained.getGroupId(), new Detached(retained, nowNanos)));
+    for (RetainedFinding retained : findings) {
+      detached.merge(
+          retained.getGroupId(),
+          new Detached(retained, nowNanos),
+          (known, _) -> new Detached(retained.addNotes(known.retained().notes()), nowNanos));
+    }
     while (detached.size() > MAX_DETACHED_COUNT) {
       detached.pollFirstEntry();
     }

@@ -14,6 +14,8 @@ import java.util.List;
  * @param digest changes with {@code listed}, which saves a comparison of unchanged lists
  * @param wasWidened some keys joined through a range, so they may belong to another such finding
  * @param isConfirmedByTimeout only {@code gap_timeout} has told its keys from entries in flight
+ * @param hasUnverifiedKey a key was never known to be correct in this table, so its damage may have
+ *     begun in another
  */
 public record FindingKeys(
     KeyOrigin origin,
@@ -22,7 +24,8 @@ public record FindingKeys(
     long holderId,
     long digest,
     boolean wasWidened,
-    boolean isConfirmedByTimeout) {
+    boolean isConfirmedByTimeout,
+    boolean hasUnverifiedKey) {
   public static final long NO_HOLDER = -1;
 
   /** Stands for every gap table of a release that did not record holders. */
@@ -30,7 +33,8 @@ public record FindingKeys(
 
   /** Returns the keys of a group of which only the summary is known. */
   public static FindingKeys createUnlisted(GapGroup group, KeyOrigin origin) {
-    return new FindingKeys(origin, List.of(), group.toPosition(), NO_HOLDER, 0, false, false);
+    return new FindingKeys(
+        origin, List.of(), group.toPosition(), NO_HOLDER, 0, false, false, false);
   }
 
   public boolean hasUnlistedKeys() {
@@ -40,12 +44,26 @@ public record FindingKeys(
   /** Returns the same keys as a range, which needs no memory. */
   public FindingKeys dropList(GapGroup group) {
     return new FindingKeys(
-        origin, List.of(), group.toPosition(), holderId, 0, wasWidened, isConfirmedByTimeout);
+        origin,
+        List.of(),
+        group.toPosition(),
+        holderId,
+        0,
+        wasWidened,
+        isConfirmedByTimeout,
+        hasUnverifiedKey);
   }
 
   public FindingKeys withListed(List<OwnedKey> keys) {
     return new FindingKeys(
-        origin, keys, unlistedPosition, holderId, digest, wasWidened, isConfirmedByTimeout);
+        origin,
+        keys,
+        unlistedPosition,
+        holderId,
+        digest,
+        wasWidened,
+        isConfirmedByTimeout,
+        hasUnverifiedKey);
   }
 
   public long computeByteCount() {

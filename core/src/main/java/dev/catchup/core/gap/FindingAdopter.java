@@ -8,6 +8,7 @@ import dev.catchup.core.finding.OwnedKey;
 import dev.catchup.core.report.GapGroup;
 import dev.catchup.core.report.SourceTable;
 import dev.catchup.core.round.KeyReport;
+import dev.catchup.core.round.KeyState;
 import dev.catchup.core.round.SourceMessage.Evaluation;
 import dev.catchup.spi.KeyId;
 import dev.catchup.spi.Positions;
@@ -85,6 +86,10 @@ record FindingAdopter(List<OfferedFinding> findings, long revision) {
       group.wasWidened |= finding.keys().wasWidened() || !isListed;
       group.configurationId = finding.keys().origin().configurationId();
       group.isConfirmedByTimeout &= finding.keys().isConfirmedByTimeout();
+      group.hasUnverifiedKey |=
+          finding.keys().hasUnverifiedKey()
+              || source.isOtherHistory()
+              || hasLaterSnapshot(offered, rows);
       boolean isExtended =
           finding.group().fromPosition() < finding.group().firstKey().expectedPosition()
               && finding.keys().holderId() != FindingKeys.NO_HOLDER;
@@ -110,6 +115,17 @@ record FindingAdopter(List<OfferedFinding> findings, long revision) {
           transition.carryGroups(rows, groups, hasJoined);
         });
     releaseOtherKeys(rows, groups, groupIdsByKey.keySet(), isListedByGroupId);
+  }
+
+  /** Another table may have had the records before that snapshot, as after two renames in MySQL. */
+  private static boolean hasLaterSnapshot(OfferedFinding offered, TrackedKeyStore rows) {
+    return offered.keys().stream()
+        .anyMatch(
+            owned -> {
+              KeyState state = requireNonNull(rows.findRow(owned.getId())).state();
+              return state.hasTrait(KeyState.Trait.INEXACT_POSITION)
+                  && state.position() > owned.key().expectedPosition();
+            });
   }
 
   /** Returns the keys that {@code group} did not have. */

@@ -36,6 +36,9 @@ final class GroupKeeper {
 
   private boolean hasUnreportedMetadata;
 
+  /** Whether it has forgotten where the keys of a group went, which an older log would need. */
+  private boolean needsAdoption;
+
   GroupKeeper(
       GroupTable groups, TableKeeper.Binding binding, GapLimits limits, KeyNameCache names) {
     this.groups = groups;
@@ -58,7 +61,7 @@ final class GroupKeeper {
 
   /** Takes the metadata of {@code offer} now, and its keys in the next round. */
   void acceptOffer(FindingOffer offer, Function<byte[], KeyId> keyHasher) {
-    groups.recordMetadata(offer.metadataByGroupId());
+    needsAdoption |= groups.recordMetadata(offer.metadataByGroupId());
     adoption =
         new Adoption(adoption.keyRevision(), adoption.roundNumber(), offer.metadataRevision());
     hasUnreportedMetadata = true;
@@ -110,6 +113,10 @@ final class GroupKeeper {
       transition.carryGroups(rows, groups, _ -> true);
     }
     table = evaluation.table();
+    if (needsAdoption) {
+      adoption = new Adoption(Adoption.NO_REVISION, roundNumber, adoption.metadataRevision());
+      needsAdoption = false;
+    }
     if (requestedAdopter != null) {
       requestedAdopter.adoptFindings(evaluation, rows, groups, transition.mayHaveMoved());
       adoption =

@@ -188,10 +188,18 @@ final class GroupTable {
         .collect(Collectors.toUnmodifiableMap(group -> group.id, group -> group.successorIds));
   }
 
-  /** Takes the metadata of all open findings, and forgets the empty groups that have none. */
-  void recordMetadata(Map<Long, FindingMetadata> metadataByGroupId) {
-    groups.keySet().removeIf(id -> !listedIds.contains(id) && !metadataByGroupId.containsKey(id));
+  /**
+   * Takes the metadata of all open findings, and forgets the empty groups that have none. Returns
+   * whether one of those had successors, and so was not repaired.
+   */
+  boolean recordMetadata(Map<Long, FindingMetadata> metadataByGroupId) {
+    Predicate<TrackedGroup> isClosed =
+        group -> !listedIds.contains(group.id) && !metadataByGroupId.containsKey(group.id);
+    boolean hadSuccessors =
+        groups.values().removeIf(isClosed.and(group -> !group.successorIds.isEmpty()));
+    groups.values().removeIf(isClosed);
     metadataByGroupId.forEach((id, metadata) -> getGroup(id).mergeMetadata(metadata));
+    return hadSuccessors;
   }
 
   /** Keeps new gaps from extending the present runs. */
@@ -234,7 +242,7 @@ final class GroupTable {
     for (SavedGroup saved : savedGroups) {
       TrackedGroup group = getGroup(saved.id());
       group.metadata = saved.metadata();
-      group.hasUnverifiedKey = saved.metadata() == null; // It matters only until the commit.
+      group.hasUnverifiedKey = saved.metadata() == null; // Otherwise its finding tells.
       group.wasWidened = saved.wasWidened();
       group.isConfirmedByTimeout = saved.isConfirmedByTimeout();
       if (hasAllRows) {

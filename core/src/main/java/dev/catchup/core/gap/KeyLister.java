@@ -67,7 +67,7 @@ final class KeyLister {
           changed.put(group.id, keys);
         }
       }
-      GroupDetails present = new GroupDetails(keys, group.metadata, group.hasUnverifiedKey);
+      GroupDetails present = new GroupDetails(keys, group.metadata);
       described.put(group.id, present.equals(previous) ? previous : present);
     }
     if (!changed.isEmpty()) {
@@ -89,7 +89,8 @@ final class KeyLister {
         group.getHolderId(),
         digest,
         group.wasWidened,
-        group.isConfirmedByTimeout);
+        group.isConfirmedByTimeout,
+        group.hasUnverifiedKey);
   }
 
   private OwnedKey describeKey(TrackedKey row) {

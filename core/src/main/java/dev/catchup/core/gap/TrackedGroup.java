@@ -57,7 +57,7 @@ final class TrackedGroup {
 
   boolean isConfirmedByTimeout = true;
 
-  /** See {@link dev.catchup.core.finding.GroupDetails#hasUnverifiedKey}. */
+  /** See {@link FindingKeys#hasUnverifiedKey}. */
   boolean hasUnverifiedKey;
 
   @Nullable FindingMetadata metadata;

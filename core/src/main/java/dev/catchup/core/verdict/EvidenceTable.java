@@ -169,6 +169,15 @@ final class EvidenceTable {
     return latest == null ? null : latest.createEvidence();
   }
 
+  /** Returns whether the latest report is of the present owner, and has a result. */
+  boolean hasOwnerResult(ViewShard viewShard) {
+    ViewShardRow row = rows.findRow(viewShard);
+    return row != null
+        && row.latestReport != null
+        && row.latestReport.hasResult()
+        && row.latestReport.hasEvidenceOf(row.epoch);
+  }
+
   /** Returns the last evidence, unless it came from an earlier owner. */
   @Nullable Evidence getOwnerEvidence(ViewShard viewShard, Assignment assignment) {
     Evidence evidence = getEvidence(viewShard);

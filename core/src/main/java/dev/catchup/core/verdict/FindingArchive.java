@@ -80,7 +80,7 @@ final class FindingArchive {
   }
 
   /** Lists the archived findings whose damage {@code finding} continues. */
-  List<Finding> listPredecessors(Finding finding) {
+  List<Finding> listPredecessors(Finding finding, Predicate<Finding> isTableStillAudited) {
     Map<Long, ClosedFinding> candidates = findingsByScope.get(new Scope(finding.viewShard()));
     if (candidates == null) {
       return List.of();
@@ -97,17 +97,23 @@ final class FindingArchive {
     // Only names outlast a new hash_seed.
     Predicate<GapKey> isShared = key -> ids.contains(key.id()) || names.contains(key.name());
     return candidates.values().stream()
-        .filter(closed -> mayFollow(finding, closed))
+        .filter(closed -> mayFollow(finding, closed, isTableStillAudited.test(closed.finding())))
         .map(ClosedFinding::finding)
         .filter(
             old -> old.streamListedKeys().anyMatch(isShared) || mayShareUnlistedKeys(finding, old))
         .toList();
   }
 
-  /** An older finding of another table has only an equal key, and not the same record. */
-  private static boolean mayFollow(Finding finding, ClosedFinding closed) {
+  /**
+   * An older finding of another table has only an equal key, and not the same record. Only a read
+   * shows that a record has left a table that is still audited, and that may take hours.
+   */
+  private static boolean mayFollow(
+      Finding finding, ClosedFinding closed, boolean isTableStillAudited) {
+    long firstSeenMillis = closed.finding().firstSeenMillis();
     return finding.firstSeenMillis() >= closed.closedAtMillis() - LISTING_DELAY_MILLIS
-        || finding.firstSeenMillis() == closed.finding().firstSeenMillis();
+        || finding.firstSeenMillis() == firstSeenMillis
+        || (isTableStillAudited && finding.firstSeenMillis() > firstSeenMillis);
   }
 
   private static boolean mayShareUnlistedKeys(Finding finding, Finding old) {

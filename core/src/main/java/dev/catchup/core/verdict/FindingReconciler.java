@@ -136,7 +136,7 @@ final class FindingReconciler {
             group.truncateName(),
             details.keys(),
             findFirstSeenMillis(group, lost == null ? timeMillis : lost.firstSeenMillis()));
-    FindingMetadata inherited = inheritMetadata(finding, details, lost);
+    FindingMetadata inherited = inheritMetadata(finding, lost);
     commands.add(
         new Command.PutFinding(
             finding
@@ -146,12 +146,12 @@ final class FindingReconciler {
   }
 
   /** Adds to {@code own} what the archived findings with the keys of {@code finding} had. */
-  private FindingMetadata inheritMetadata(
-      Finding finding, GroupDetails details, @Nullable FindingMetadata own) {
+  private FindingMetadata inheritMetadata(Finding finding, @Nullable FindingMetadata own) {
     long firstSeenMillis = finding.firstSeenMillis();
     List<Annotation.Note> notes = own == null ? List.of() : own.notes();
-    if (details.hasUnverifiedKey()) {
-      for (Finding predecessor : table.getArchive().listPredecessors(finding)) {
+    if (finding.keys().hasUnverifiedKey()) {
+      for (Finding predecessor :
+          table.getArchive().listPredecessors(finding, table::isTableStillAudited)) {
         firstSeenMillis = Math.min(firstSeenMillis, predecessor.firstSeenMillis());
         notes = Annotation.mergeNotes(notes, table.getAnnotation(predecessor.id()).notes());
       }
@@ -171,7 +171,6 @@ final class FindingReconciler {
     FindingMetadata inherited =
         inheritMetadata(
             recorded.withKeys(details.keys()),
-            details,
             metadata != null && metadata.id() == recorded.id() ? metadata : null);
     restoreNotes(recorded.id(), inherited.notes());
     FindingKeys keys = details.keys();
@@ -192,7 +191,7 @@ final class FindingReconciler {
             keys,
             findFirstSeenMillis(listed, inherited.firstSeenMillis()));
     if (hasDepartures(recorded)) {
-      archiveRemovedKeys(recorded, present);
+      archiveRemovedKeys(recorded, present, inherited.notes());
     }
     if (!hasSameList || !hasSameSummary(recorded, present)) {
       commands.add(KeyListChange.createUpdate(recorded, present));
@@ -209,8 +208,12 @@ final class FindingReconciler {
             .contains(GapGroup.NO_ID);
   }
 
-  /** Splits off an archived finding with the keys that {@code present} no longer has. */
-  private void archiveRemovedKeys(Finding recorded, Finding present) {
+  /**
+   * Splits off an archived finding with the keys that {@code present} no longer has. It also gets
+   * {@code restoredNotes}, which the log may still lack.
+   */
+  private void archiveRemovedKeys(
+      Finding recorded, Finding present, List<Annotation.Note> restoredNotes) {
     Set<KeyId> keptIds = present.streamListedKeys().map(GapKey::id).collect(Collectors.toSet());
     boolean isListed = !recorded.keys().hasUnlistedKeys() && !present.keys().hasUnlistedKeys();
     List<OwnedKey> removed =
@@ -241,7 +244,8 @@ final class FindingReconciler {
                 part,
                 keys,
                 recorded.firstSeenMillis())));
-    restoreNotes(id, table.getAnnotation(recorded.id()).notes());
+    restoreNotes(
+        id, Annotation.mergeNotes(table.getAnnotation(recorded.id()).notes(), restoredNotes));
     commands.add(
         new Command.CloseFinding(viewShard, id, Resolution.UNRESOLVED, result.round(), List.of()));
   }
@@ -287,6 +291,7 @@ final class FindingReconciler {
         && recorded.keys().origin().equals(keys.origin())
         && recorded.keys().unlistedPosition() == keys.unlistedPosition()
         && (!keys.hasUnlistedKeys() || recorded.keys().holderId() == keys.holderId())
+        && recorded.keys().hasUnverifiedKey() == keys.hasUnverifiedKey()
         && recorded.keys().wasWidened() == keys.wasWidened()
         && recorded.keys().isConfirmedByTimeout() == keys.isConfirmedByTimeout();
   }

@@ -200,6 +200,13 @@ final class FindingTable {
     return closedCountsByGroupId.containsKey(groupId);
   }
 
+  /** Returns false if {@code archived} has ended because its table was removed or renamed. */
+  boolean isTableStillAudited(Finding archived) {
+    Finding open = findOpenFindingOfGroup(archived.group().id());
+    return lastChanges.containsKey(archived.viewShard())
+        && (open == null || open.id() != archived.id());
+  }
+
   FindingArchive getArchive() {
     return archive;
   }

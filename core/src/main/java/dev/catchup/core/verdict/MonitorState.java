@@ -45,6 +45,7 @@ public final class MonitorState {
   private final ViewShardTable rows = new ViewShardTable();
   private final EvidenceTable evidenceTable = new EvidenceTable(rows);
   private final InventoryReconciler inventoryReconciler;
+  private final SecondCopyPlanner secondCopies = new SecondCopyPlanner();
   private final RecoveryState recovery = new RecoveryState();
   private ReplicatedState replicated = new ReplicatedState();
   private final FindingPlanner findingPlanner;
@@ -117,6 +118,7 @@ public final class MonitorState {
 
   /** Precedes {@link #recordRenewals}. */
   public void recordDetachedFindings(String agent, DetachedFindings findings) {
+    secondCopies.recordDetachedFindings(agent, findings);
     rows.getAgent(agent).hasMissingData |= !findingPlanner.recordDetachedFindings(agent, findings);
   }
 
@@ -154,6 +156,17 @@ public final class MonitorState {
    */
   public Map<ViewShard, FindingOffer> takeOffers(String agent) {
     return findingPlanner.takeOffers(agent);
+  }
+
+  /** Like {@link #takeOffers}, for the findings that {@code agent} is only to keep. */
+  public List<RetainedFinding> listSecondCopies(String agent) {
+    return rows.findCallFailure(agent) != null
+        ? List.of()
+        : secondCopies.listSecondCopies(
+            agent,
+            replicated.getInventory().getAssignments(agent).keySet(),
+            replicated.getFindings(),
+            evidenceTable::hasOwnerResult);
   }
 
   /** Returns the settings if they differ from the committed inventory, or move a finding. */

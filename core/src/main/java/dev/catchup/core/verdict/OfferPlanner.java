@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends the committed findings to the owners that lack their keys or their metadata. */
 final class OfferPlanner {
   /** Bounds a call, unless one view-shard has more. The other offers follow in the next calls. */
-  private static final long MAX_CALL_BYTE_COUNT = 8 << 20;
+  static final long MAX_CALL_BYTE_COUNT = 8 << 20;
 
   /** Bounds the notes that a view-shard's copy agent keeps, in characters. */
   private static final int MAX_NOTES_LENGTH = 128 << 10;
@@ -132,6 +132,15 @@ final class OfferPlanner {
 
   private static FindingOffer createOffer(
       ViewShard viewShard, boolean hasAllKeys, FindingTable findings) {
+    return new FindingOffer(
+        hasAllKeys ? List.of() : List.copyOf(findings.getOpenFindings(viewShard)),
+        findings.getKeyRevision(viewShard),
+        listMetadata(viewShard, findings),
+        findings.getMetadataRevision(viewShard));
+  }
+
+  /** Returns, by group ID, what the owner keeps of each open finding besides its keys. */
+  static Map<Long, FindingMetadata> listMetadata(ViewShard viewShard, FindingTable findings) {
     Map<Long, FindingMetadata> metadata = new LinkedHashMap<>();
     long notesLength = 0;
     for (Finding finding : findings.getOpenFindings(viewShard)) {
@@ -143,17 +152,17 @@ final class OfferPlanner {
           finding.group().id(),
           new FindingMetadata(finding.id(), finding.firstSeenMillis(), fits ? notes : List.of()));
     }
-    return new FindingOffer(
-        hasAllKeys ? List.of() : List.copyOf(findings.getOpenFindings(viewShard)),
-        findings.getKeyRevision(viewShard),
-        metadata,
-        findings.getMetadataRevision(viewShard));
+    return metadata;
+  }
+
+  static long computeByteCount(FindingMetadata metadata) {
+    return FINDING_BYTE_COUNT + computeLength(metadata.notes());
   }
 
   private static long computeByteCount(FindingOffer offer) {
     return offer.findings().stream().mapToLong(finding -> finding.keys().computeByteCount()).sum()
         + offer.metadataByGroupId().values().stream()
-            .mapToLong(metadata -> FINDING_BYTE_COUNT + computeLength(metadata.notes()))
+            .mapToLong(OfferPlanner::computeByteCount)
             .sum();
   }
 

@@ -170,6 +170,102 @@ class NoteDurabilityTest {
     assertThat(cluster.describeFindings()).containsExactly("items 7");
   }
 
+  /** The bug operator-r10-1. */
+  @ParameterizedTest
+  @EnumSource(names = {"MOVE", "LOST_COPY_AGENT_DISK", "NEW_SEED"})
+  void keepsTheNotesOfACopyThatItsOwnerHasNotAuditedYet(Event event) {
+    Finding finding = openFinding(cluster, "users", "first", 7);
+    Snapshot disk = cluster.monitor.createSnapshot();
+    cluster.tables.get("users").isReadable = false;
+    switch (event) {
+      case MOVE -> cluster.moveCopy();
+      case NEW_SEED -> cluster.changeSettings(true);
+      default -> cluster.restartAgent(new TableCluster.AgentDisk("copy-0", List.of()));
+    }
+    cluster.restartMonitor(disk);
+    cluster.runRounds(3);
+    cluster.addNote(finding, "second");
+    cluster.runRounds(3);
+    assertThat(cluster.monitor.listSecondCopies(cluster.saveAgentDisk().agent())).isEmpty();
+    cluster.restartMonitor(null);
+    cluster.tables.get("users").isReadable = true;
+    cluster.runRounds(SETTLED_ROUND_COUNT);
+
+    assertThat(cluster.describeFindings()).containsExactly("users 7 first,second");
+    assertThat(cluster.monitor.listOpenFindings().getFirst().id()).isEqualTo(finding.id());
+    cluster.repairRecord("users", 7);
+    cluster.runRounds(3);
+    assertThat(cluster.countRetainedFindings()).isZero();
+  }
+
+  /** The bug operator-r10-2. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followsADetachedPartitionOfATableThatTakesLongToRead(boolean isMovedMeanwhile) {
+    openFinding(cluster, "users", "ticket", 9);
+    cluster.tables.get("users").isReadable = false;
+    detachPartition(9);
+    cluster.runRounds(90);
+    if (isMovedMeanwhile) {
+      cluster.moveCopy();
+      cluster.runRounds(3);
+    }
+    cluster.tables.get("users").isReadable = true;
+    cluster.runRounds(SETTLED_ROUND_COUNT);
+
+    assertThat(cluster.describeFindings()).containsExactly("partition 9 ticket");
+  }
+
+  /** The bug operator-r10-3. */
+  @Test
+  void callsNoDetachedRecordRepairedAfterARestore() {
+    openFinding(cluster, "users", "ticket", 9);
+    Snapshot backup = cluster.monitor.createSnapshot();
+    detachPartition(9);
+    cluster.runRounds(SETTLED_ROUND_COUNT);
+    cluster.restartMonitor(backup);
+    cluster.runRounds(SETTLED_ROUND_COUNT);
+
+    assertThat(cluster.describeFindings()).containsExactly("partition 9 ticket");
+    assertThat(cluster.listResolutions()).containsExactly(Resolution.UNRESOLVED);
+  }
+
+  /** The bug operator-r10-6. */
+  @Test
+  void passesANoteThatTheBackupLacksToADetachedPartition() {
+    Finding finding = openFinding(cluster, "users", "first", 9, 10);
+    Snapshot backup = cluster.monitor.createSnapshot();
+    cluster.addNote(finding, "second");
+    cluster.runRounds(2);
+    detachPartition(9);
+    cluster.restartMonitor(backup);
+    cluster.runRounds(SETTLED_ROUND_COUNT);
+
+    assertThat(cluster.describeFindings())
+        .containsExactly("partition 9 first,second", "users 10 first,second");
+  }
+
+  /** The bug operator-r10-7. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheNotesOfATableThatGetsItsFormerNameWhileTheLogIsLost(boolean isHistoryOfName) {
+    String historyId = cluster.tables.get("users").historyId;
+    openFinding(cluster, "users", "first", 7);
+    cluster.renameTable("users", "people", false);
+    cluster.runRounds(SETTLED_ROUND_COUNT);
+    cluster.addNote(cluster.getVerdict("people").findings().getFirst(), "second");
+    cluster.runRounds(2);
+    cluster.renameTable("people", "users", false);
+    if (isHistoryOfName) {
+      cluster.tables.get("users").historyId = historyId;
+      cluster.takeSnapshot("users");
+    }
+    cluster.restartMonitor(null);
+    cluster.runRounds(SETTLED_ROUND_COUNT);
+
+    assertThat(cluster.describeFindings()).containsExactly("users 7 first,second");
+  }
+
   /** The bug record-r7-2: the key is repaired, and a write that the copy lacks hides that. */
   @Test
   void isUnknownWhileNoReadSupportsARestoredFinding() {
@@ -195,6 +291,14 @@ class NoteDurabilityTest {
     audit.copy.setWatermark(snapshotPosition);
     cluster.runRounds(3);
     assertThat(cluster.getVerdict("users").status()).isEqualTo(Status.CAUGHT_UP);
+  }
+
+  /** Moves the keys below 10 from {@code users} to the new table {@code partition}. */
+  private void detachPartition(int lostKey) {
+    cluster.tables.get("users").sourceKeys.removeAll(createKeys(0, 10));
+    cluster.tables.get("users").copyKeys.removeAll(createKeys(0, 10));
+    cluster.takeSnapshot("users");
+    cluster.createTable("partition", createKeys(0, 10), Set.of(lostKey));
   }
 
   private static void checkEvents(List<Event> events, List<Integer> pauseSeconds) {

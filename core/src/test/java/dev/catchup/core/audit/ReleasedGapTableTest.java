@@ -47,7 +47,7 @@ class ReleasedGapTableTest {
     GapGroup group = new GapGroup(GROUP_ID, 3, GapStatus.CONFIRMED, 100, 102, 3, 99, 0, key);
     FindingKeys keys =
         new FindingKeys(
-            KeyOrigin.UNKNOWN, List.of(), 102, FindingKeys.RELEASED_HOLDER, 0, true, false);
+            KeyOrigin.UNKNOWN, List.of(), 102, FindingKeys.RELEASED_HOLDER, 0, true, false, false);
     cluster.applyCommand(
         new Command.PutFinding(
             new Finding(

@@ -18,6 +18,8 @@ import dev.catchup.core.inventory.Settings;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.recovery.LogPosition;
 import dev.catchup.core.report.AuditResult;
+import dev.catchup.core.report.Problem;
+import dev.catchup.core.report.Reason;
 import dev.catchup.core.report.SourceTable;
 import dev.catchup.core.report.ViewShardReport;
 import dev.catchup.core.verdict.MonitorState;
@@ -56,6 +58,7 @@ final class TableCluster {
     final AuditFixture audit = new AuditFixture(true);
     String historyId;
     boolean isAudited = true;
+    boolean isReadable = true;
   }
 
   final Map<String, Table> tables = new TreeMap<>();
@@ -221,11 +224,14 @@ final class TableCluster {
         (name, table) -> {
           if (agent.equals(owner) && table.isAudited) {
             ViewShard viewShard = getViewShard(name);
-            AuditResult result = table.audit.runRound();
-            keeper.recordResult(viewShard, result, nowNanos);
+            AuditResult result = table.isReadable ? table.audit.runRound() : null;
+            Problem problem = result == null ? new Problem(Reason.REBUILDING, "reading") : null;
+            if (result != null) {
+              keeper.recordResult(viewShard, result, nowNanos);
+            }
             reports.add(
                 new ViewShardReport(
-                    VIEW, viewShard.shard(), result, 0, "source-0", null, 0, 0, null, null));
+                    VIEW, viewShard.shard(), result, 0, "source-0", problem, 0, 0, null, null));
           }
         });
     nowNanos++;
@@ -233,6 +239,7 @@ final class TableCluster {
     monitor.recordDetachedFindings(agent, keeper.listDetached(_ -> true));
     monitor.recordRenewals(agent, List.of(), nowNanos, nowNanos);
     commitBatches();
+    keeper.keepFindings(monitor.listSecondCopies(agent), nowNanos);
     keeper.releaseFindings(monitor.listReleasedGroups(agent, getTimeMillis()));
     monitor
         .takeOffers(agent)

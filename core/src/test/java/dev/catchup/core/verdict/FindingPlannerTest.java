@@ -353,7 +353,8 @@ class FindingPlannerTest {
             .mapToObj(position -> new OwnedKey(createGap(1, position).firstKey().withName(null), 0))
             .toList();
     FindingKeys listed =
-        new FindingKeys(KeyOrigin.UNKNOWN, keys, Positions.NONE, 1, roundNumber, false, false);
+        new FindingKeys(
+            KeyOrigin.UNKNOWN, keys, Positions.NONE, 1, roundNumber, false, false, false);
     return buildResult(1, roundNumber, createGroup(1, from, to, true, 0))
         .withDetails(Map.of(1L, new GroupDetails(listed, null)));
   }

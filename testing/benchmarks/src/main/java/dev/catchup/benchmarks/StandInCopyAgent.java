@@ -4,6 +4,7 @@ import dev.catchup.agent.copy.ReportCollection;
 import dev.catchup.agent.copy.ReportSignal;
 import dev.catchup.agent.copy.ReportSource;
 import dev.catchup.core.finding.FindingOffer;
+import dev.catchup.core.finding.RetainedFinding;
 import dev.catchup.core.inventory.ViewShard;
 import dev.catchup.core.report.TableBackup;
 import dev.catchup.spi.ShardId;
@@ -52,6 +53,9 @@ final class StandInCopyAgent implements ReportSource {
 
   @Override
   public void restoreBackup(String view, ShardId shard, TableBackup backup) {}
+
+  @Override
+  public void keepFindings(List<RetainedFinding> findings) {}
 
   @Override
   public void releaseFindings(List<Long> groupIds) {}
