@@ -28,8 +28,11 @@ final class RatisSettings {
         UUID.nameUUIDFromBytes(config.name().getBytes(StandardCharsets.UTF_8)));
   }
 
-  /** Ratis uses these members only while its log is empty. */
-  /** The members until the log states them. Ratis requires {@code node} to be among them. */
+  /**
+   * Ratis uses these members only while its log is empty.
+   *
+   * <p>Ratis requires {@code node} to be among them.
+   */
   static RaftGroup createGroup(RaftGroupId groupId, ClusterConfig config, MonitorConfig node) {
     List<MonitorConfig> monitors = new ArrayList<>(config.monitors());
     if (config.findMonitor(node.name()).isEmpty()) {
