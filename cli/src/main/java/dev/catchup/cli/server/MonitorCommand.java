@@ -17,8 +17,9 @@ public final class MonitorCommand extends NodeCommand {
   @Override
   List<String> listNodeNames(ClusterConfig config) {
     Stream<MonitorConfig> former =
-        Stream.ofNullable(requestedName)
-            .flatMap(name -> SavedAddresses.findFormerMonitor(config, name).stream());
+        requestedName == null
+            ? Stream.empty()
+            : SavedAddresses.findFormerMonitor(config, requestedName).stream();
     return Stream.concat(config.monitors().stream(), former).map(MonitorConfig::name).toList();
   }
 
