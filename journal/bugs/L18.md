@@ -38,4 +38,5 @@ Each pass of a table now costs one round of its idle view-shards and one whole r
 
 - The hint misses a write in the 6 s before a rollback, beside many writes to other tables, or of fewer rows than the server logs between two reads. It gains nothing above 3.6 GB per reader.
 - The verdict stays healthy until the re-read has ended. To withhold it on a hint would make each server with long transactions `UNKNOWN` most of the time.
+- By reading: a copy has no such trigger. After the same unlogged write on both sides, the source's early re-read can make an intact copy `MISSING` until the copy's own scrub.
 - PostgreSQL has no trigger. There only a catalog change, which requires a verification, or an edit of files bypasses the log.

@@ -15,3 +15,6 @@ Found by a model-run test of 04327ffc.
 - **Cause:** Rows are decoded with the cached schema; only the kind of each type is compared with the table map (`binlog/ValueDecoder.java:50`). Read
 
 **Fix.** The lookup before a finding returns the row under the present schema, and the verification finds the conversion. See [source-verification](../source-verification.md).
+
+**A regression.** The [row counters](L18.md), probably, made the source's re-read precede the copy's, whose reader then still decoded by the old schema. The case failed in two of two runs. Each reader now compares a `VARCHAR`'s
+maximum length in the binlog with its schema, and takes a snapshot if they differ (`CopyConversionTest`). A copy's converted table without a `VARCHAR` is still decoded wrongly until its next scrub.

@@ -33,6 +33,7 @@ final class ValueDecoder {
   private static final int BLOB = 252;
   private static final int STRING = 254;
   private static final int GEOMETRY = 255;
+  private static final String VARCHAR_PREFIX = "varchar(";
 
   /** The bytes in which a decimal stores from 0 to 8 digits. */
   private static final int[] DIGIT_BYTE_COUNTS = {0, 1, 1, 2, 2, 3, 3, 4, 4};
@@ -59,8 +60,31 @@ final class ValueDecoder {
             default -> 0;
           };
       parameters[index] = (int) Session.readLittleEndian(metadata, byteCount);
+      if (type == VARCHAR) {
+        checkMaxLength(columns.get(index), parameters[index]);
+      }
     }
     return parameters;
+  }
+
+  /** A conversion that bypassed the binlog would otherwise be decoded in the former charset. */
+  private static void checkMaxLength(Column column, int maxByteCount) throws IOException {
+    String type = column.type();
+    int characterByteCount =
+        switch (column.characterSet()) {
+          case "utf8mb4" -> 4;
+          case "utf8mb3", "utf8" -> 3;
+          default -> 1;
+        };
+    if (type.startsWith(VARCHAR_PREFIX)
+        && type.endsWith(")")
+        && Integer.parseInt(type, VARCHAR_PREFIX.length(), type.length() - 1, 10)
+                * characterByteCount
+            != maxByteCount) {
+      throw new IOException(
+          "column %s has up to %d bytes in the binlog, but was %s in %s"
+              .formatted(column.name(), maxByteCount, type, column.characterSet()));
+    }
   }
 
   /** Returns whether it has passed the next value; see {@link Column#isOversized}. */
