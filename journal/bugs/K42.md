@@ -34,3 +34,5 @@ No run has shown that gain. Two further runs of the earlier code, at load averag
 rounds had 12% of the source agents', and no other part stood out. So the delay saves little CPU time.
 
 The understated lags were probably [L35](L35.md). A simulated [sweep of overloads](../takeover.md#overload-must-not-hide-a-finding) found one way in which a finding never opened or closed, which is fixed. The scenario was not run on one core again.
+
+At 92541931, one model-run `floods.yaml` on four cores of a busy machine passed, with every verdict fresh. That says nothing about one core.

@@ -1,7 +1,7 @@
 # Floods, very large losses and starved processes
 
-Model-run, on separate processes at 18d487a9 and 2a0e1572, on four cores of a busy machine. The finds are `overload-r10-1` to `overload-r10-5` in [bugs](../bugs/README.md).
-All concern the limits of keys, and 04327ffc has each of them. No run showed a false healthy verdict, a false finding or a lost note.
+Model-run, on separate processes at 18d487a9 and 2a0e1572, on four cores of a busy machine. The finds are `overload-r10-1` to `overload-r10-6` in [bugs](../bugs/README.md).
+Five concern the limits of keys, and one a large transaction; 04327ffc has each of them. No run showed a false healthy verdict, a false finding or a lost note.
 
 ## What passed, in one run each
 
