@@ -14,4 +14,4 @@ The export's advice is to repair the listed keys first, so the operator has no n
 **Fix.** An overflow counts only what the digests or its sample prove, so the count of an unchanged copy stays the same. For corrupt records it is about 4,000 lower than before.
 
 **Cost.** The bug had also refused every copy that does have another writer. Beyond the limit, such writes count for only one round, so `repair` now watches an incomplete list for 15 s more, and refuses at any rise.
-A writer with exactly the same number of new keys in every round would pass. That check was not run against a real writer.
+A writer with exactly the same number of new keys in every round would pass. `repair-beside-writer` and its slower variant, with 50 and 2 random writes a second, were refused in one run each.

@@ -128,3 +128,15 @@ def check_update_of_many_tables(case, updated_table_count=200):
     poll_until(lambda: cluster.has_exited("s0") or cluster.list_statuses() == {"CAUGHT_UP"}, 90)
     if cluster.has_exited("s0") or cluster.list_statuses() != {"CAUGHT_UP"} or cluster.call_api("m0", "findings?state=all")[1]["findings"]:
         raise VerdictError(f"expected CAUGHT_UP without a finding, got {cluster.describe_verdicts()[:2]}; the log of s0 ends with {cluster.read_log('s0')[-80:]}")
+
+
+@register_case(repair_beside_slow_writer={"writes_per_second": 2})
+def check_repair_beside_writer(case, writes_per_second=50):
+    """Another client has written more rows of the copy than are tracked, and keeps writing. `repair` reverts none of them."""
+    cluster = start_loaded_cluster(case, ["items"], 310_000)
+    case.copy.execute_sql("UPDATE items SET n = 1 WHERE id <= 300000")
+    case.copy.start_load("\\set id random(1, 310000)\nUPDATE items SET n = n + 1 WHERE id = :id;", writes_per_second, name="writer")
+    sleep_seconds(30)
+    result = cluster.run_cli(*cluster.build_repair_arguments())
+    if (row_count := int(case.copy.execute_sql("SELECT count(*) FROM items WHERE id <= 300000 AND n = 0"))) or "have grown" not in result.stdout:
+        raise VerdictError(f"expected a refusal, got {row_count} reverted rows: {result.stdout[-500:]}")
