@@ -283,7 +283,7 @@
 | [slots-3](slots-3.md) | B | fixed | UnloggedChangesTest.recordsPositionOfAddedColumnWithUnknownEarlierValues |
 | [slots-4](slots-4.md) | E | fixed | RewriteTest.keepsHistoryThroughNewScaleOfColumnThatNoViewReads |
 | [slots-5](slots-5.md) | C | fixed | SlotCleanupTest.continuesHistoryWhenAddedTableNeedsAnotherPublication, ContinuousHistoryTest.writesRequestedCheckpointOfNewTokenAtSamePosition |
-| [slots-6](slots-6.md) | E | open, fixed unless every source agent is stopped during both statements, which is a stated limit and gives `UNKNOWN` | SlotCleanupTest.requestsCheckpointsUntilOneHasNewInitialValue, DowntimeHistoryTest.answersUnknownForColumnAddedAndRewrittenWhileAgentsAreStopped |
+| [slots-6](slots-6.md) | E | open; the rest is impossible to fix in general, and gives `UNKNOWN` | SlotCleanupTest.requestsCheckpointsUntilOneHasNewInitialValue, DowntimeHistoryTest.answersUnknownForColumnAddedAndRewrittenWhileAgentsAreStopped |
 | [stores-1](stores-1.md) | A | fixed | HostSelectionTest.leavesFormerPrimaryAndNeverReturns |
 | [stores-2](stores-1.md) | A | fixed | HostSelectionTest.leavesFormerPrimaryAndNeverReturns |
 | [stores-3](stores-3.md) | B | fixed | HostSelectionTest.discardsSubscriptionWatermarkOfLostWal |
@@ -332,7 +332,7 @@
 | [K22](K22.md) | B | impossible to fix while the applier writes nothing; fixed once it does | CopyWithoutWatermarkTest.retractsWatermarkThatABackfillByHandHasMovedAheadOfTheApplier; UnclaimedCopyTest.infersNoProgressFromTheRepairOfDamagedRecords; expected to fail: SimulationTest.failsForALateKeyBelowAnInferredWatermark, InferenceLimitTest |
 | [K23](K23.md) | B | superseded by L27; this entry covers only a part | ReplicatedTopicTest.findsHiddenBatchWithoutFollowerOrNewTimestamp, ReplicatedTopicTest.findsHiddenBatchAfterClockStep |
 | [K24](K24.md) | B | fixed | ForgottenDeleteTest, SharedCopyAgentTest.remembersDeleteThatEndsVersionOfAnotherAgent, DeleteSweeperTest.keepsOnlyTheDeleteOfAnEarlierLiveVersion, MovedKeyTest.remembersDeleteInAnotherShardWithoutHistoryOrDisk |
-| [K25](K25.md) | B | open; a review disputes the earlier status: impossible if no source agent was running when the two records were written; fixed otherwise | MovedKeyTest.prefersObservedOrderToSkewedTimestamps, MovedKeyTest.makesOnlyKeyOfUnknownOrderUndecidable; expected to fail: MovedKeyTest.confirmsNoGapOfSkewedEntriesWhoseArrivalNoAgentSaw |
+| [K25](K25.md) | B | open, partly fixed; impossible if no source agent was running when the two records were written | MovedKeyTest.prefersObservedOrderToSkewedTimestamps, MovedKeyTest.makesOnlyKeyOfUnknownOrderUndecidable, MovedKeyTest.confirmsNoGapOfSkewedEntriesThatArriveTogether; expected to fail: CommitOrderTest.doubtsSkewedTimestampsOfEntriesThatNoAgentSawArrive |
 | [K26](K26.md) | B | fixed | RocksDbConnectorTest.takesNoStoredPositionAsProofOfEarlierWrites |
 | [K27](K27.md) | B | impossible to fix | IndistinguishableHistoriesTest.confirmsNoEntryThatAWorkerStillHolds (expected to fail) |
 | [K28](K28.md) | B | impossible to fix; it is the sixth exception | IndistinguishableHistoriesTest.confirmsNoLateVersionOfARowThatChangedBackBeforeTheSnapshot (expected to fail) |
@@ -357,7 +357,7 @@
 | [K47](K47.md) | C | impossible to fix | IndistinguishableHistoriesTest.confirmsASkipInAnIdleStoreThatMayHideWrites (expected to fail) |
 | [K48](K48.md) | C | fixed | GapFloodTest.confirmsALossWhileTrailingKeysFillTheTableAndItsSample, GapFloodTest.confirmsALossAboveCompactedEntriesThatOnlyNarrowingShows |
 | [K49](core-13.md) | C | fixed | LargeBackupTest.prefersItsFileToANewerBackup |
-| [K50](K50.md) | C | impossible to fix | IndistinguishableHistoriesTest.confirmsDamageInACopyThatIsBehindTheSnapshot (expected to fail) |
+| [K50](K50.md) | C | impossible to fix; the answer is `UNKNOWN` | IndistinguishableHistoriesTest.callsDamageBehindTheSnapshotUndecidableUntilTheWatermarkReachesIt; expected to fail: IndistinguishableHistoriesTest.confirmsDamageInACopyThatIsBehindTheSnapshot |
 | [K51](K51.md) | C | open, not reproduced; no fix tried | generated scenario 113 on busy cores; no expected failure, since it depends on CPU time |
 | [K52](K52.md) | A | fixed | LaggingCopyTest.callsNoStoppedCopyCaughtUpAfterClockStepsBackDuringDowntime; SourceShardCodecTest.boundsCommitAgesByMonotonicClockIfWallClockSteppedBack; SourceShardCodecTest.boundsCommitAgesIfWallClockSteppedBackAcrossReboot |
 | [K53](K53.md) | C | fixed | TtlTest.callsWrongContentOfAnExpiredRecordCorruptWhileItsHistoryIsKept |
@@ -368,7 +368,7 @@
 | [takeover-1](takeover-1.md) | A | fixed | CompactedLogTest.keepsRemovedTombstoneUndecidableAcrossFailover |
 | [logs-5](logs-5.md) | B | fixed | SharedPositionTest.confirmsNoPendingInsertOfTruncatedKeyUnderStoredWatermark |
 | [K58](K58.md) | D | fixed | KeyIndexTest.freesReplacedNamesWithoutGarbageCollection |
-| [K59](K59.md) | D | open; a review disputes the earlier status: not a bug: a stated limit, of which `check-config --sample` warns | ServerSafetyTest.warnsOfToastValuesThatEvictSharedBuffers |
+| [K59](K59.md) | D | open | ServerSafetyTest.warnsOfToastValuesThatEvictSharedBuffers; ServerSafetyTest.keepsToastValuesOutOfSharedBuffers (expected to fail) |
 | [K60](postgresql-9.md) | D | fixed | SlotCleanupTest.dropsOwnSlotOfFormerTableNameButNotThatOfAnotherCluster |
 | [K61](K61.md) | D | fixed | PacedReadTest.keepsTheBudgetWhileTheServerWritesMoreWalThanTheSlotMayRetain, keepsTheBudgetWhileTheTablesOwnChangesExceedTheWalLimit |
 | [K62](K62.md) | D | open; a review disputes the earlier status: not a bug, a stated limit; fixed for a throttled RocksDB reader | MergedSegmentTest.holdsNoDeletedFileBetweenReads |
@@ -431,7 +431,7 @@
 | [simulation-1](simulation-1.md) | A | fixed | FindingOwnershipTest.keepsAKeyInItsPresentFindingWhenAnOldDiskHasItInAClosedOne |
 | [simulation-2](simulation-2.md) | C | fixed | HistoryTrimmerTest.keepsHistoryForCopyWithoutReportUntilSizeLimit |
 | [simulation-3](simulation-3.md) | C | fixed | RepairProofTest.takesARemovalAfterASnapshotForARepairOnlyIfTheRecordOutlastedIt, UnclaimedCopyTest.movesAFindingToTheEntryOfItsKeyInANewHistoryThatTheCopyIsBehind |
-| [snapshot-1](snapshot-1.md) | B | open; a review disputes the earlier status: impossible to fix; it is the sixth exception | IdleShardTest.confirmsNoDeleteThatWasUndoneBelowTheSnapshot, IdleShardTest.confirmsACorruptRecordWithoutAPosition (both expected to fail) |
+| [snapshot-1](snapshot-1.md) | B | open; a fix has failed. Impossible to fix from what the agents read; it is the sixth exception | IdleShardTest.confirmsNoDeleteThatWasUndoneBelowTheSnapshot, IdleShardTest.confirmsACorruptRecordWithoutAPosition (both expected to fail) |
 | [simulation-4](simulation-4.md) | C | fixed | SimulationTest.closesFindingsByTheirKeys |
 | [simulation-5](simulation-5.md) | C | fixed | HiddenVersionTest.namesAnEntryBeforeAHoleOnlyIfItsContentIsStillDue; SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [simulation-6](simulation-6.md) | B | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures (seeds 729951, 789902, 790235) |
@@ -449,35 +449,35 @@
 | [L16](L16.md) | A | fixed | `MysqlRepairTest.keepsTheValuesOfUnwrittenColumns` |
 | [L17](L17.md) | A | fixed | `VerifyTypesTest.refusesUnindexedRowOfLargeTable`, `ProjectionSamplerTest.countsExtraRecordUnlessItsDeleteMayBeLate` |
 | [L18](L18.md) | A | open, partly fixed | MysqlContinuityTest.findsUnloggedWritesToQuietTableLongBeforeItsScrub, findsUnloggedWriteToBusyTableLongBeforeItsScrub and statesStartOfLastCompleteRead, SourceScrubPeriodTest, ScrubCoverageTest.statesInTheVerdictWhatIsChecked; MysqlContinuityTest.statesNoHealthyHeadAfterUnloggedWriteToBusyTable (expected to fail) |
-| [L19](L19.md) | A | open, partly fixed | ScrubCoverageTest.findsRowThatAnIndexLacksWithoutGrants, reachesLastRowOfSecondaryIndexWithoutGrants and keepsMissOfIndexAcrossRestartOfAgent, IndexLookupTest, SecondaryIndexTest; expected to fail: ScrubCoverageTest.findsRowThatAnIndexOnUserFunctionLacksWithoutGrants |
-| [L2](L2.md) | A | open | none yet |
+| [L19](L19.md) | A | open, partly fixed | ScrubCoverageTest.findsRowThatAnIndexLacksWithoutGrants, reachesLastRowOfSecondaryIndexWithoutGrants and keepsMissOfIndexAcrossRestartOfAgent, IndexLookupTest, IndexRotationTest, SecondaryIndexTest; expected to fail: ScrubCoverageTest.findsRowThatAnIndexOnUserFunctionLacksWithoutGrants |
+| [L2](L2.md) | A | not a bug | the fault cases `damaged-hot-keys` and `replaced-subscriber`, with their variants; HotKeyTest; the randomized connector contracts |
 | [L20](L20.md) | A | open, partly fixed | TermCheckTest.reachesEveryDocumentAcrossScrubsAndRestarts; expected to fail: TermCheckTest.findsTermInExcess |
 | [L21](L21.md) | A | fixed | RetentionLimitTest |
 | [L22](L22.md) | A | fixed | NoteDurabilityTest.keepsEachNoteUnlessEveryDiskThatHeldItIsLost |
 | [L23](L23.md) | A | open, partly fixed | WalEndTest.reportsDamageUntilFlush; expected to fail: WalEndTest.reportsErasedHeaderInRecycledFile |
 | [L24](L24.md) | A | open, partly fixed | StalledMetadataTest.statesNoHeadOfFormerLeader, LeaderProofTest, MetadataProgressTest; no expected failure, since the rest depends on timing |
 | [L25](L25.md) | A | open, partly fixed; the rest is impossible to fix | `BusyCountTest`, `JoinSimulationTest.findsWrongCountOfABusyGroupAndClosesItsFindingAfterARecount` |
-| [L26](L26.md) | A | fixed | AbortIndexTest, BrokerAbortIndexTest |
+| [L26](L26.md) | A | fixed | AbortIndexTest, BrokerAbortIndexTest, TransactionTest.statesNoHeadWhileLeadersAbortIndexIsDamaged |
 | [L27](L27.md) | B | open; no fix is possible without hiding a true loss | expected to fail: ReplicatedTopicTest.findsHiddenBatchOfTrimmedLogWithoutFollower |
-| [L28](L28.md) | B | open; no fix is possible without hiding a true loss | expected to fail: AmbiguousSinkTest.blamesNoSinkThatKeepsMarkedRowWithoutSoftDeletes |
-| [L29](L29.md) | B | open, partly fixed | SemanticTextTest; expected to fail: AmbiguousSinkTest.blamesNoSinkForRowsFromBeforeARename |
+| [L28](L28.md) | B | fixed | AmbiguousSinkTest, TopicVerdictTest.expectsRemovalOfRowThatFlattenedEventMarksAsDeleted |
+| [L29](L29.md) | B | open, partly fixed | SemanticTextTest, AmbiguousSinkTest; expected to fail: AmbiguousSinkTest.blamesNoSinkIfRenamedTableHasOnlyHadInserts |
 | [L3](L3.md) | B | fixed | StalledMetadataTest.statesNoHeadOfFormerLeader, MetadataProgressTest.takesOffsetAsAppliedOnlyOnceBrokerStatesAnother |
 | [L30](L30.md) | B | fixed | HiddenVersionTest, LaggingCopyTest.callsKeyThatTrailsBehindACutHistoryUndecidable |
 | [L31](L31.md) | C | fixed | `FanOutAgeTest` |
 | [L32](L32.md) | C | fixed | GtidWatermarkTest.readsOrderOfTransactionsThatPrecedeItsStart |
-| [L33](L33.md) | C | open | KafkaPipelineTest.findsFirstSegmentThatWasLostWhileAgentAndBrokerWereDown (expected to fail) |
-| [L34](L34.md) | C | open | none yet |
+| [L33](L33.md) | C | open; no fix is possible without a false `MISSING` | KafkaPipelineTest.findsFirstSegmentThatWasLostWhileAgentAndBrokerWereDown (expected to fail) |
+| [L34](L34.md) | C | open | UnwitnessedEntryTest.opensAFindingOnlyIfEveryMonitorKnowsOfIt shows the wait; no expected failure, since it would contradict that test |
 | [L35](L35.md) | C | fixed | LaggingCopyTest.understatesNoLagByTheDelayOfAReply |
-| [L36](L36.md) | D | open | none yet |
+| [L36](L36.md) | D | open; the server permits no fix that keeps P5 | ServerSafetyTest.readsSourceWithoutReplicationAttribute (expected to fail) |
 | [L37](L37.md) | D | fixed | StalledMetadataTest.sendsControllerNothingWhileAllReplicasAnswer, CheckBackoffTest |
 | [L38](L38.md) | E | open | none; it depends on the speed of the machine |
 | [L39](L39.md) | E | open | none yet |
-| [L4](L4.md) | B | open | none yet |
-| [L5](L5.md) | C | open | none yet |
+| [L4](L4.md) | B | fixed | DroppedRecordTest |
+| [L5](L5.md) | C | impossible to fix; the answer is `UNKNOWN` | DroppedRecordTest.cannotTellAStalledStreamFromDamageToAChangedRecord; expected to fail: DroppedRecordTest.confirmsDamageToAChangedRecord |
 | [L6](L6.md) | C | open | none yet |
 | [L7](L7.md) | C | open | none yet |
 | [L8](L8.md) | D | open | none yet |
-| [L9](L9.md) | D | not a bug | none |
+| [L9](L9.md) | D | not a bug | the fault case `upgraded-leader-after-disk-loss` |
 | [agent-r4-1](agent-r4-1.md) | A | fixed | LivenessProbeTest.blamesNoStoreBeforeFirstProbe; `single-nodes.yaml` |
 | [assumptions-1](assumptions-1.md) | A | fixed | ReplacedStoreTest.reflectsLostWalOfWriterThatReusesItsManifest |
 | [assumptions-2](assumptions-2.md) | A | fixed | BatchClientTest.acceptsOnlyErrorsOfControllerAsContact |
@@ -487,14 +487,14 @@
 | [assumptions-6](assumptions-6.md) | C | fixed | ResumptionTest.tellsKnownAttachmentFromRepeatedOneWhateverItsTransactionId |
 | [backlog-r9-1](backlog-r9-1.md) | C | open; found by reading | none that fails; BacklogPacerTest shows the pace |
 | [checkpoints-r6-1](checkpoints-r6-1.md) | E | fixed | `CheckpointDirectoryTest.repeatsInterruptedWriteAtOnce` |
-| [clients-r10-1](clients-r10-1.md) | A | open | none |
-| [clients-r10-2](clients-r10-2.md) | C | open | none |
-| [clients-r10-3](clients-r10-3.md) | A | open | none |
-| [clients-r10-4](clients-r10-4.md) | D | open | none |
-| [clients-r10-5](clients-r10-5.md) | B | open | none |
-| [clients-r10-6](clients-r10-6.md) | B | open | none |
-| [clients-r10-7](clients-r10-7.md) | B | open | none |
-| [clients-r10-8](clients-r10-8.md) | C | open | none |
+| [clients-r10-1](clients-r10-1.md) | A | fixed | `TermCheckTest.findsDocumentFromBeforeCopyTo`, `TermCheckTest.acceptsIntactTargetOfCopyTo` |
+| [clients-r10-2](clients-r10-2.md) | C | fixed | `SecondaryIndexTest.acceptsIndexThatWasWrittenInAnotherTimeZone` |
+| [clients-r10-3](clients-r10-3.md) | A | fixed | `MysqlRepairTest.refusesIndexThatDependsOnTheTimeZone` |
+| [clients-r10-4](clients-r10-4.md) | D | fixed | `PostgresRepairTest.refusesCopyOfPartialPublication`, `MysqlRepairTest.repairsOnlyTableThatTheFiltersApply` |
+| [clients-r10-5](clients-r10-5.md) | B | fixed | `TermCheckTest.acceptsEmptyValueOfNormalizedWildcard` |
+| [clients-r10-6](clients-r10-6.md) | B | fixed | `SchemaStructureTest.decodesJsonSchema`, `RegistryFormatTest.findsTypeAndDefaultInEachStructureOfJsonSchema` |
+| [clients-r10-7](clients-r10-7.md) | B | open, partly fixed | `SchemaStructureTest.decodesAvroByLogicalAndBaseType` |
+| [clients-r10-8](clients-r10-8.md) | C | fixed | `DelayedReplicaRepairTest` |
 | [clients-r7-1](clients-r7-1.md) | A | fixed | NamedTablesTest.waitsForCommitThatIsNotFlushedYet |
 | [clients-r7-10](clients-r7-10.md) | A | fixed | `PostgresRepairTest.refusesSourceFromBaseBackup` |
 | [clients-r7-11](clients-r7-11.md) | A | fixed | `RandomizedRepairTest` of both connectors, `PostgresRepairTest.keepsRowsThatTriggerHasRewritten` |
@@ -570,11 +570,11 @@
 | [faults-r5-9](faults-r5-9.md) | E | fixed | the fault case `verify-joined-views` |
 | [field-r7-1](field-r7-1.md) | A | fixed | `RegistryFormatTest.decodesProtobufField` |
 | [indexes-r7-7](field-r7-1.md) | A | fixed | `RegistryFormatTest.decodesProtobufField` |
-| [field-r7-10](field-r7-10.md) | C | open, partly fixed | `TopicVerdictTest.findsEncodedValueThatReplacesVerifiedOne` |
+| [field-r7-10](field-r7-10.md) | C | open, partly fixed | `TopicVerdictTest.findsEncodedValueThatReplacesVerifiedOne`, `EncodedValueTest` |
 | [field-r7-11](field-r7-11.md) | B | fixed | `SchemaStructureTest`, `AvroFormatTest.decodesEachTypeInUnions`, `RegistryFormatTest.findsTypeAndDefaultInEachStructureOfJsonSchema` |
-| [field-r7-12](field-r7-12.md) | B | open, probably fixed; the input that showed it was not run again | `ColumnComparisonTest.givesValueTheFormOfTheSource` |
-| [field-r7-13](field-r7-13.md) | C | open, probably fixed; the input that showed it was not run again | `VerifyCoverageTest.auditsEveryKeyIfTooManyHashesDifferForEqualValues`, `VerifyTypesTest.provesNumbersOfAnotherScaleEqualByTheirHashes` |
-| [field-r7-14](field-r7-14.md) | C | open, probably fixed; the input that showed it was not run again | `MysqlVerifyTest.verifiesIntactTableWhoseBinlogCannotBeFollowed` |
+| [field-r7-12](field-r7-12.md) | B | fixed | `ColumnComparisonTest.givesValueTheFormOfTheSource` |
+| [field-r7-13](field-r7-13.md) | C | fixed | `VerifyTypesTest.provesValuesOfAnotherWidthEqualByTheirHashes`, `VerifyCoverageTest.auditsEveryKeyIfTooManyHashesDifferForEqualValues`, `VerifyTypesTest.provesNumbersOfAnotherScaleEqualByTheirHashes` |
+| [field-r7-14](field-r7-14.md) | C | fixed | `MysqlVerifyTest.verifiesIntactTableWhoseBinlogCannotBeFollowed` |
 | [field-r7-2](field-r7-2.md) | B | fixed | `RegistryFormatTest.suppliesNoDefaultForSinkThatStoresRecordsAsWritten` |
 | [field-r7-3](field-r7-3.md) | C | fixed | `MysqlVerifyTest.readsSourceThatIsFrozenForCutover` |
 | [field-r7-4](field-r7-4.md) | C | fixed | `MysqlVerifyTest.comparesColumnsOfOtherCaseAndTypeByValue` |
@@ -583,9 +583,10 @@
 | [field-r7-7](field-r7-7.md) | C | fixed | `RegistryFormatTest.decodesProtobufField` |
 | [field-r7-8](field-r7-8.md) | E | fixed | `MysqlRepairTest.keepsTheValuesOfUnwrittenColumns` |
 | [field-r7-9](field-r7-9.md) | C | fixed | `ElasticsearchTest.acceptsRuntimeFieldsThatReadTheirValues` |
+| [flood-r10-1](flood-r10-1.md) | C | open | `skips-at-peak.yaml`; no expected failure, since no trigger is known |
 | [gap-r6-1](gap-r6-1.md) | B | open, partly fixed: fixed for half-applied reads that span up to 10 s; impossible to fix from 15 s on | HalfAppliedKeyTest; expected to fail: IndistinguishableHistoriesTest.restartsTheAgeOfAKeyThatIsCorrectOnlyBetweenReads |
-| [gap-r6-2](gap-r6-2.md) | C | open | SimulationTest.failsForALossThatTheLastBackupCannotShow (expected to fail) |
-| [gap-r6-3](gap-r6-3.md) | C | open | SimulationTest.failsForALossWithoutARowThatCompactionExcuses (expected to fail) |
+| [gap-r6-2](gap-r6-2.md) | C | fixed | SimulationTest.confirmsALossThatOnlyTheMonitorsVerifiedPositionShows |
+| [gap-r6-3](gap-r6-3.md) | C | fixed | CompactedLossTest, SimulationTest.confirmsALossWithoutARowDespiteCompaction |
 | [idle-r6-1](idle-r6-1.md) | C | fixed | RenewalGroupTest.keepsHeadTimeOfMemberWhoseDateIsLaterThanItsGroups |
 | [indexes-r7-1](indexes-r7-1.md) | A | fixed | `TermCheckTest.findsValueThatLacksTermOfAddedFilter` |
 | [indexes-r7-10](indexes-r7-10.md) | B | fixed | `RegistryFormatTest.findsTypeAndDefaultInEachStructureOfJsonSchema` |
@@ -608,6 +609,7 @@
 | [join-age-1](join-age-1.md) | C | fixed | `JoinSimulationTest.namesTheGapOfABusyRecordInTimeThroughARestartOfTheCopyAgent` |
 | [record-r7-4](join-age-1.md) | C | fixed | `JoinSimulationTest.namesTheGapOfABusyRecordInTimeThroughARestartOfTheCopyAgent` |
 | [join-verified-1](join-verified-1.md) | A | not a bug; the checker was wrong | `testing/independent-check` with `--seed 7002 --source postgresql --outages disk-loss --faults dense --named-tables`; its record was checked again for this rule and view |
+| [joins-r10-1](joins-r10-1.md) | C | open | expected to fail: `ForeignElementTest.findsItWhileReadersFromBeforeTheHistoryLeave` |
 | [joins-r6-1](joins-r6-1.md) | C | fixed | the fault case `joined-promotion` |
 | [joins-r6-2](joins-r6-2.md) | C | fixed | `JoinSimulationTest.keepsEveryInvariantForEarlierFailures`, offsets 900775 and 900777 |
 | [kafka-lease-1](kafka-lease-1.md) | E | fixed | UnresponsiveBrokerTest.leavesLeaderThatHasLostController, ReplicaEpochCheckTest |
@@ -657,13 +659,13 @@
 | [mysql-r7-7](mysql-r7-7.md) | A | fixed | `ValueTest` |
 | [mysql-r7-8](mysql-r7-8.md) | B | fixed | MysqlContinuityTest.probesHostsAsSoonAsCopyHasForeignTransaction |
 | [mysql-r7-9](mysql-r7-9.md) | B | fixed | SourceContinuityTest.blamesNoCopyThatEqualsTheSource, MysqlContinuityTest.statesNoHeadBeforeRequestedVerification |
-| [operator-r10-1](operator-r10-1.md) | A | open | its cases, which are expected to fail |
-| [operator-r10-2](operator-r10-2.md) | C | open | its case, which is expected to fail |
-| [operator-r10-3](operator-r10-3.md) | B | open | its case, which is expected to fail |
-| [operator-r10-4](operator-r10-4.md) | E | open | its case, which is expected to fail |
-| [operator-r10-5](operator-r10-5.md) | B | open | its case, which is expected to fail |
-| [operator-r10-6](operator-r10-6.md) | C | open | its case, which is expected to fail |
-| [operator-r10-7](operator-r10-7.md) | C | open | its case, which is expected to fail |
+| [operator-r10-1](operator-r10-1.md) | A | fixed | NoteDurabilityTest.keepsTheNotesOfACopyThatItsOwnerHasNotAuditedYet |
+| [operator-r10-2](operator-r10-2.md) | C | fixed | NoteDurabilityTest.followsADetachedPartitionOfATableThatTakesLongToRead |
+| [operator-r10-3](operator-r10-3.md) | B | fixed | NoteDurabilityTest.callsNoDetachedRecordRepairedAfterARestore |
+| [operator-r10-4](operator-r10-4.md) | E | fixed | HistoryComparisonTest.waitsForNoPeerWhoseHistoryConflictsUntilItMeetsAnotherHole, SharedShardTest |
+| [operator-r10-5](operator-r10-5.md) | B | fixed | KeySpellingTest |
+| [operator-r10-6](operator-r10-6.md) | C | fixed | NoteDurabilityTest.passesANoteThatTheBackupLacksToADetachedPartition |
+| [operator-r10-7](operator-r10-7.md) | C | fixed | NoteDurabilityTest.keepsTheNotesOfATableThatGetsItsFormerNameWhileTheLogIsLost |
 | [operator-r7-1](operator-r7-1.md) | A | fixed | OutdatedFileTest, NodeHealthTest.namesTheNodeWhoseFileDiffersFromMost |
 | [operator-r7-10](operator-r7-10.md) | E | fixed | `RepairCommandTest.refusesEmptySelection` |
 | [operator-r7-11](operator-r7-11.md) | C | fixed | ContinuousHistoryTest.handsOverTrimmedLogFromAgentsThatAreNoSourceAgentsAnyMore |
@@ -682,12 +684,13 @@
 | [operator-r7-9](operator-r7-9.md) | C | fixed | ContinuousHistoryTest.keepsHistoryWhenPasswordInUrlChanges, StoreUrlsTest |
 | [operator-r8-1](operator-r8-1.md) | A | fixed | RetransmissionFilterTest |
 | [operator-r8-2](operator-r8-2.md) | D | fixed | StoredFormatTest.repeatsARestoreThatHasFailed |
-| [operator-r8-3](operator-r8-3.md) | E | open | its cases, which are expected to fail |
-| [overload-r10-1](overload-r10-1.md) | D | open | none yet |
-| [overload-r10-2](overload-r10-2.md) | D | open | none yet |
-| [overload-r10-3](overload-r10-3.md) | C | open | none yet |
-| [overload-r10-4](overload-r10-4.md) | C | open | none yet |
-| [overload-r10-5](overload-r10-5.md) | C | open | none yet |
+| [operator-r8-3](operator-r8-3.md) | E | open, fixed for a monitor that is started with `--node` and has the default data directory | MembershipTest.replacesTheOnlyMonitorAlthoughItRestartsWithTheNewFile |
+| [overload-r10-1](overload-r10-1.md) | D | fixed | KeyLimitTest, OverrideBudgetTest |
+| [overload-r10-2](overload-r10-2.md) | D | fixed | KeyLimitTest |
+| [overload-r10-3](overload-r10-3.md) | C | fixed | KeyLimitTest |
+| [overload-r10-4](overload-r10-4.md) | C | fixed | KeyLimitTest |
+| [overload-r10-5](overload-r10-5.md) | C | fixed | KeyLimitTest, GrowthCheckTest |
+| [overload-r10-6](overload-r10-6.md) | D | open | the case |
 | [overload-r9-1](overload-r9-1.md) | C | open | `slow-agents.yaml`; no expected failure, since it depends on CPU time |
 | [postgresql-r3-1](postgresql-r3-1.md) | A | fixed | HostSelectionTest.endsSessionWhenAnIdleFormerPrimaryReturns, HostSelectionTest.refusesPrimariesOfTwoSystemsButNotTwoAddressesOfOneServer |
 | [postgresql-r3-2](postgresql-r3-2.md) | B | fixed | WatermarkSourceTest.refusesSlotThatDebeziumReadsAlsoWhileItIsDisconnected |
@@ -695,22 +698,22 @@
 | [raft-r6-1](raft-r6-1.md) | C | fixed | `majority-returns-after-long-outage` |
 | [rebuild-r6-1](rebuild-r6-1.md) | B | fixed | NoteDurabilityTest.isUnknownWhileNoReadSupportsARestoredFinding, RebuildTest.isNotMissingOnEvidenceFromBeforeTheAdoptionOfAnUndecidableFinding |
 | [record-r7-2](rebuild-r6-1.md) | B | fixed | NoteDurabilityTest.isUnknownWhileNoReadSupportsARestoredFinding, RebuildTest.isNotMissingOnEvidenceFromBeforeTheAdoptionOfAnUndecidableFinding |
-| [record-r10-1](record-r10-1.md) | B | open | none yet |
+| [record-r10-1](record-r10-1.md) | B | open, partly fixed | ReplacedServerTest; the fault case `postgresql-switchover-with-overlap` |
 | [record-r10-10](record-r10-10.md) | A | fixed | ColumnChangeVerdictTest.verifiesNoStoppedSubscriberThroughAColumnThatItLacks |
 | [record-r10-11](record-r10-11.md) | C | open | none yet |
 | [record-r10-2](record-r10-2.md) | A | fixed | MysqlContinuityTest.statesNoCommitBoundWhileTwoHostsAcceptWrites |
 | [record-r10-3](record-r10-3.md) | A | fixed | TopicVerdictTest.waitsForTransactionThatIsOpenAtTheCall |
 | [record-r10-4](record-r10-4.md) | A | fixed | MovedKeyCoincidenceTest |
-| [record-r10-5](record-r10-5.md) | A | open | none yet |
-| [record-r10-6](record-r10-6.md) | A | open | none yet |
-| [record-r10-7](record-r10-7.md) | A | open | none yet |
-| [record-r10-8](record-r10-8.md) | A | open | none yet |
-| [record-r10-9](record-r10-9.md) | A | open | none yet |
+| [record-r10-5](record-r10-5.md) | A | fixed | `ReusedKeyTest` |
+| [record-r10-6](record-r10-6.md) | A | fixed | `LinkedRowTest.keepsFindingOfEqualRowsWhileTheExactPositionIsUnknown` |
+| [record-r10-7](record-r10-7.md) | A | fixed | ReplacedServerTest; the fault cases `postgresql-switched-source-address` and `postgresql-switched-copy-address` |
+| [record-r10-8](record-r10-8.md) | A | fixed | DeferredKeyUpdateTest; the fault case `lost-row-with-deferrable-key` |
+| [record-r10-9](record-r10-9.md) | A | open, partly fixed | ReusedKeyTest; the fault case `corrupt-row-under-key-updates` |
 | [record-r7-1](record-r7-1.md) | A | fixed | DurableSlotTest.statesNoHeadFromOwnPointThatWasRefusedBeforeItsSlotWasReplaced |
 | [L1](record-r7-1.md) | A | fixed | DurableSlotTest.statesNoHeadFromOwnPointThatWasRefusedBeforeItsSlotWasReplaced |
 | [record-r7-10](record-r7-10.md) | A | fixed | NoteDurabilityTest.keepsEachNoteUnlessEveryDiskThatHeldItIsLost |
 | [record-r7-11](record-r7-11.md) | C | fixed | ReachedAgentsTest, and its case in `quick.txt` |
-| [record-r7-12](record-r7-12.md) | C | open | its cases, which are expected to fail |
+| [record-r7-12](record-r7-12.md) | C | fixed | DamageBesideFindingTest |
 | [record-r7-6](record-r7-6.md) | E | fixed | FindingReturnTest |
 | [record-r7-7](record-r7-7.md) | A | fixed | CallFailureTest |
 | [record-r7-8](record-r7-8.md) | B | fixed | IncompleteListTest |
@@ -724,24 +727,26 @@
 | [record-r8-7](record-r8-7.md) | C | fixed | ClientCommandsTest.prefersAMonitorWhoseDiskIsNotFull |
 | [record-r8-8](record-r8-8.md) | A | fixed | LaggingCopyTest.callsNoStoppedCopyCaughtUpAfterDowntimeOfAgentWithSlowClock |
 | [record-r8-9](record-r8-9.md) | A | fixed | MetadataProgressTest, StalledMetadataTest.statesNoHeadOfFormerLeader |
-| [remainder-r8-10](remainder-r8-10.md) | C | open | none yet |
-| [remainder-r8-11](remainder-r8-11.md) | C | open | none yet |
+| [remainder-r8-10](remainder-r8-10.md) | C | open | expected to fail: AmbiguousSinkTest.acceptsEitherReadingOfOmittedProperty |
+| [remainder-r8-11](remainder-r8-11.md) | C | open | ComputedColumnVerdictTest.comparesPlainColumnWithUnpublishedGeneratedOne (expected to fail) |
 | [remainder-r8-12](remainder-r8-12.md) | A | fixed | `SurrogateKeyTest` of both connectors |
 | [remainder-r8-13](remainder-r8-13.md) | C | open, partly fixed | UnreadKeyTest.blamesNoCopyWhoseColumnSpellsUnscaledKeyOtherwise; UnreadKeyTest.comparesUnscaledKeyByValue (expected to fail) |
-| [remainder-r8-14](remainder-r8-14.md) | C | open | none yet |
+| [remainder-r8-14](remainder-r8-14.md) | C | open | expected to fail: AvroFormatTest.decodesLargeLongKeyWithoutOption |
 | [remainder-r8-15](remainder-r8-15.md) | B | fixed | GtidWatermarkTest.refusesReplicaOfUnlistedWriter |
 | [remainder-r8-16](remainder-r8-16.md) | C | fixed | IncidentMergerTest.keepsEndedIncidentsWhileTheLeadersClockIsAYearAhead |
 | [remainder-r8-17](remainder-r8-17.md) | A | impossible to fix while the application adds no difference; fixed otherwise | `GrowthCheckTest` |
 | [remainder-r8-18](remainder-r8-18.md) | D | open | `MysqlScanTest.readsEachRowOfEnumKeyOnceWithoutStatistics`, which is expected to fail |
 | [remainder-r8-2](remainder-r8-2.md) | A | fixed | `ReplicaVerdictTest.findsTransactionThatReplicaSkipsInItsRelayLog`, `reportsHoleInStoredGtidSetAsOverdue` |
 | [remainder-r8-3](remainder-r8-3.md) | B | not a bug | `LinkedRowTest.keepsOneFindingForLostRowUnderUpdates` |
-| [remainder-r8-4](remainder-r8-4.md) | C | open | none yet |
+| [remainder-r8-4](remainder-r8-4.md) | C | open, partly fixed | CommitTimeTest of PostgreSQL and of MySQL; the fault case `agent-clock-hides-lag` |
 | [remainder-r8-5](remainder-r8-5.md) | C | open | none yet |
 | [remainder-r8-6](remainder-r8-6.md) | C | open, partly fixed | RewriteTest.statesHeadsDuringVerificationUnlessValuesWereConverted; RewriteTest.statesHeadsDuringVerificationAfterChangeOfCatalog (expected to fail) |
 | [remainder-r8-7](remainder-r8-7.md) | C | fixed | CopyReaderDelayTest.waitsForOnlyOneOfManyLockedTables |
 | [remainder-r8-8](remainder-r8-8.md) | D | fixed | MysqlScanTest.readsEachRowOnceIfEnumKeyHasManyLabels |
 | [remainder-r8-9](remainder-r8-9.md) | C | fixed | MysqlScanTest.completesSnapshotWhileLaterCommitsAwaitTheirAcknowledgement |
 | [repair-r6-1](repair-r6-1.md) | A | fixed | MysqlRepairTest.refusesKeyWithAnotherCaselessCollation |
+| [replay-r10-1](replay-r10-1.md) | A | fixed | CoincidenceTest.takesNoStoredPositionAboveTheHeadForProgress, SimulationTest.keepsEveryInvariantForEarlierFailures |
+| [replay-r10-2](replay-r10-2.md) | A | open, no fix tried | expected to fail: SimulationTest.failsForAMatchThatAnEarlierRoundTookFromTheWatermark |
 | [restore-1](restore-1.md) | A | fixed | DurableSlotTest.statesNoHeadFromOldCheckpointWhoseLostCommitIsBelowANewSlot |
 | [review-r4-1](review-r4-1.md) | A | fixed | IdleViewShardTest.advancesNoSharedCopyPastItsListedPosition |
 | [review7-1](review7-1.md) | A | fixed | CatalogContinuityTest.refusesPublicationOfAllTablesThatExcludesTheTable |
@@ -749,7 +754,7 @@
 | [review7-12](review7-12.md) | A | fixed | JoinFollowerTest.joinsAnewAfterAnEventHasFailedHalfway, JoinFollowerTest.answersNothingFromTableWhoseEventHasFailed, SourceCheckpointsTest.reloadsCheckpointOfShardWhoseEventHasFailed |
 | [review7-13](review7-13.md) | C | fixed | TableDiscoveryTest |
 | [review7-14](review7-14.md) | C | fixed | AddressPlannerTest |
-| [review7-15](review7-15.md) | E | open | none yet |
+| [review7-15](review7-15.md) | E | open, partly fixed | MysqlVerifyTest, VerifyCoverageTest.listsChildTableThatNoAncestorCovers; no expected failure, since only CPU time differs |
 | [review7-2](review7-2.md) | A | fixed | MysqlContinuityTest.verifiesRowsFromEarlierRunOfTheServer |
 | [review7-3](review7-3.md) | A | fixed | `MysqlVerifyTest.namesWhatTheUserCannotSee` |
 | [review7-6](review7-6.md) | D | fixed | StatementTest |
@@ -759,7 +764,7 @@
 | [rows-r10-2](rows-r10-2.md) | A | fixed | `KeylessSimulationTest.keepsFindingOfEqualRowsThroughANewSnapshot` |
 | [rows-r9-1](rows-r9-1.md) | C | fixed | `KeylessSimulationTest.confirmsLostRowWithPendingUpdatesInTime`, `LinkedRowTest.confirmsNoGapOfCopyThatStopsWithinTwoUpdatesInARow` |
 | [scale-r7-1](scale-r7-1.md) | A | fixed | CoincidenceTest; SimulationTest.keepsEveryInvariant (`P1_VERIFIED_POSITION_IS_REACHED`) |
-| [scale-r7-2](scale-r7-2.md) | C | open, partly fixed | `ScrubPassTest`, `DecoderPoolTest`, `ReplicaFollowerTest`, `CopyShardTest`, `IndexCheckpointTest`; no expected failure, since it depends on CPU time |
+| [scale-r7-2](scale-r7-2.md) | C | open, partly fixed | `ScrubPassTest`, `DecoderPoolTest`, `ReplicaFollowerTest`, `CopyShardTest`, `IndexCheckpointTest`, `CheckpointTest.scrubsRestoredIndexBesideItsFirstRead`; no expected failure, since it depends on CPU time |
 | [scale-r7-3](scale-r7-3.md) | C | open, partly fixed | FloodPlanningTest, GroupListCodecTest, FailureReportTest, SettledBackupTest, JsonStreamsTest; `skips-at-peak.yaml`, which depends on timing |
 | [scale-r7-4](scale-r7-4.md) | C | fixed | CompactionLookupTest, SlowAgentTest, TakeoverTest |
 | [scale-r7-5](scale-r7-5.md) | C | fixed | `GapFloodTest.groupsSkippedRunWhoseKeysAreRewrittenBetweenReads`, `RoundPacingTest.addsNoDelayWhileFloodHasGapsToConfirm` |
@@ -784,7 +789,7 @@
 | [tables-r7-15](tables-r7-15.md) | B | fixed | the case |
 | [tables-r7-16](tables-r7-16.md) | B | fixed | the case |
 | [tables-r7-18](tables-r7-18.md) | E | fixed | `SuspendedReaderTest.suspendsBesideAnUnreadableTableUntilTheRoleMayReadIt` |
-| [tables-r7-19](tables-r7-19.md) | C | fixed | `JoinSimulationTest.findsForeignElementWhileAnotherOneComesAndGoes`, `CellEvaluatorTest.excusesBothArraysOfAMoveUntilItsPosition` |
+| [tables-r7-19](tables-r7-19.md) | C | fixed | `JoinSimulationTest.findsForeignElementWhileAnotherOneComesAndGoes`, `ForeignElementTest`, `CellEvaluatorTest.excusesBothArraysOfAMoveUntilItsPosition` |
 | [tables-r7-2](tables-r7-2.md) | A | fixed | JoinedViewTest.keepsLookedUpValuesAndCountsWithTheirElements; JoinConfigTest.refusesFieldOfElementsFromFurtherCollection |
 | [tables-r7-20](tables-r7-20.md) | B | fixed | SourceContinuityTest.blamesNoCopyThatEqualsTheSource, CatalogContinuityTest.statesNoHeadBeforeItHasTheChangedRows |
 | [tables-r7-3](tables-r7-3.md) | A | fixed | NoteDurabilityTest.staysOpenIfItsTableLeavesTheViewAndAnotherTakesTheName |
@@ -799,7 +804,7 @@
 | [truth-r4-5](truth-r4-5.md) | A | fixed | AgentTest.namesItsSavedFindingsAfterARestartWhileTheServerIsDown, RebuildTest.namesAStoresProblemButWithholdsTheListWhileAnyDiskShowsALostFinding, withholdsOnAMonitorThatRecoveredAfterTheLeaderHadSeenTheLoss, RecoveryTest.withholdsTheListOfAMisconfiguredStoreWhoseAgentHoldsAnUnlistedFinding |
 | [truth-r4-6](truth-r4-6.md) | C | impossible to fix | SimulationTest.failsToTellDamageToALateKeyFromProgress (expected to fail) |
 | [turns-r9-1](turns-r9-1.md) | C | fixed | SlowAgentTest.namesAndClosesAFindingWhileAgentsRunInTurns |
-| [unlogged-insert-1](unlogged-insert-1.md) | B | fixed | UnreadKeyTest |
+| [unlogged-insert-1](unlogged-insert-1.md) | B | fixed | UnreadKeyTest, UnreadKeysTest |
 | [unreadable-r9-1](unreadable-r9-1.md) | A | fixed | GapConfirmationTest.keepsTheFindingOfAnUnreadableRecordUntilItsDeleteIsApplied, GapConfirmationTest.callsNoCopyLateWhosePendingDeleteMayHideAnUnreadableRecord |
 | [user-gaps-1](user-gaps-1.md) | A | fixed | TableNamesTest, TableMovesTest, FindingOwnershipTest.dropsItsGroupWithoutARepairWhenTheShardGetsAnotherTable |
 | [user-gaps-2](user-gaps-2.md) | E | fixed | RebuildTest.namesAStoresProblemButWithholdsTheListWhileAnyDiskShowsALostFinding, RecoveryTest.namesAStoresProblemAndListsFindingsAlsoAfterARestartOfEveryNode, RecoveryTest.newClusterNamesTheCauseButStatesNoCountBeforeItsFirstAudit, SampleCommandTest |
