@@ -84,3 +84,8 @@ overload-r10-4, record-r10-6, remainder-r8-15 and L4 each state a remainder or a
 
 - The product's code, except `CountOffsets` and the trimming of the history; and whether a test fails without its fix.
 - The bodies of `AbortIndexTest`, `OverrideBudgetTest`, `UnreadKeysTest`, `ForeignElementTest`, `SharedShardTest`, `CheckBackoffTest`, `HotKeyTest`, `ColumnComparisonTest`, and of most new fault cases.
+
+## Afterwards
+
+The eight bugs are open again, and the keyless allowance is listed as [rows-r10-3](bugs/rows-r10-3.md). `_may_be_stalled` has the second remedy, and the independent check has not run with it.
+`HiddenProgress`, L30's former test and the missing expected failures are still to do.

@@ -1,8 +1,8 @@
-# L2: The reports of about 55 earlier finds were lost, and those bugs were presumed open
+# L2: The reports of about 55 earlier finds were lost, and those bugs are presumed open
 
 - IDs: L2
 - Severity: A
-- Status: not a bug
+- Status: open
 - Test: the fault cases `damaged-hot-keys` and `replaced-subscriber`, with their variants; HotKeyTest; the randomized connector contracts
 
 Listed by a model-run review of 04327ffc. The [triggers are lost](../lost-fixes.md), so nothing can be reproduced. Only the subjects of two finds of severity A are known, `traffic-5` (hot keys) and
@@ -15,4 +15,6 @@ Listed by a model-run review of 04327ffc. The [triggers are lost](../lost-fixes.
 | A subscriber that is replaced by an older backup, or by one from before a repair; a swapped table; a standby of a forked primary. Each with its agent up and down | 8 | `MISSING`, and no verified wait |
 | A store behind an address that moves | 3 | A false `CAUGHT_UP`: [record-r10-7](record-r10-7.md) |
 
-This closes the entry, since it names no behaviour that can be fixed. It does not show that each lost find is absent from this code. Hot rows whose keys change had bugs of their own, from [record-r10-5](record-r10-5.md) on.
+This does not show that each lost find is absent from this code. Hot rows whose keys change had bugs of their own, from [record-r10-5](record-r10-5.md) on.
+
+[A model-run review](../test-review-verdicts.md) reopened this: only two subjects were tried, and `partitions-6`, a third find of severity A, was not.

@@ -1,8 +1,8 @@
-# L21: A Kafka replica that loses its first segment gets no finding under `retention.bytes` or tiered storage
+# L21: Under `retention.bytes`, a Kafka replica that has lost its first segment gets no finding once its broker has restarted; nor under tiered storage before Kafka 3.9
 
 - IDs: L21
 - Severity: A
-- Status: fixed
+- Status: open, partly fixed
 - Test: RetentionLimitTest
 
 Listed by a model-run review of 04327ffc.
@@ -22,3 +22,5 @@ the local limits apply, and whatever the leader states as uploaded is excused: i
 
 **No fix is possible** if the broker has restarted before the agent saw the loss, since it then records the start as after a removal ([L33](L33.md)); nor under tiered storage before Kafka 3.9, which does not state the last uploaded offset.
 `UNKNOWN` would last for good in every such topic that retention has trimmed.
+
+[A model-run review](../test-review-verdicts.md) reopened this, for the remainder that its title now states.

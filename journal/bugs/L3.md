@@ -2,7 +2,7 @@
 
 - IDs: L3
 - Severity: B
-- Status: fixed
+- Status: open, probably fixed
 - Test: StalledMetadataTest.statesNoHeadOfFormerLeader, MetadataProgressTest.takesOffsetAsAppliedOnlyOnceBrokerStatesAnother
 
 Listed by a model-run review of 04327ffc.
@@ -14,3 +14,5 @@ Listed by a model-run review of 04327ffc.
 
 **Fix.** The suspected cause is gone: a head is [dated by a proof](../kafka-leader-proof.md), which a broker that has yet to apply its deposition cannot give. The finding was seen once and never repeated,
 so that this was its cause is not shown.
+
+[A model-run review](../test-review-verdicts.md) reopened this: the finding was never reproduced, so its cause is a guess.

@@ -2,7 +2,7 @@
 
 - IDs: L30
 - Severity: B
-- Status: fixed
+- Status: open, partly fixed
 - Test: HiddenVersionTest, LaggingCopyTest.callsKeyThatTrailsBehindACutHistoryUndecidable
 
 Listed by a model-run review of 04327ffc. A worker trails behind a history that `history_max_size` has cut, and a key is written every 9 to 45 s. Its lag timed out as a finding.
@@ -21,3 +21,6 @@ The simulation's checker stops a key's 60 s under that condition alone, and only
 | The same, only if the former content was unexplained too | Only intervals up to 20 s pass. The same seed fails |
 | Count the history as cut whenever its floor is above the settled watermark | Seeds 11215, 502784 and 7719016 fail: a rewound watermark looks the same. The history now records that its size limit set the floor |
 | Let a stored position restart the age, as after a hole | Seed 50041462 fails: the log had refuted that position |
+
+[A model-run review](../test-review-verdicts.md) reopened this: only a full pool sets `cutPosition`. A real agent first cuts its history in `HistoryTrimmer.forceTrim`, and by reading the false finding remains there. The former test took that path, and must return with the fix.
+The checker's allowance also accepts any undecidable group of several keys, not only one that has the key.

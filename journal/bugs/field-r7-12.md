@@ -2,7 +2,7 @@
 
 - IDs: field-r7-12
 - Severity: B
-- Status: fixed
+- Status: open
 - Test: `ColumnComparisonTest.givesValueTheFormOfTheSource`
 - Cases: none
 
@@ -22,3 +22,5 @@ It ran with Debezium's defaults, and with source types and decimals as strings. 
 | The double `1e100` in `JSON` | From the binlog, Debezium prints all 101 digits of the double, which a MySQL sink rounds again. The manual lists that limit |
 
 By reading, that limit also covers a padded `char(n)` of PostgreSQL in a MySQL `CHAR`, which drops the padding. A topic does not tell that type from `varchar`. No other store was tried.
+
+[A model-run review](../test-review-verdicts.md) reopened this: its input was not run, and two values still differ in an intact MySQL copy.

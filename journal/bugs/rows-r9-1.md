@@ -2,7 +2,7 @@
 
 - IDs: rows-r9-1
 - Severity: C
-- Status: fixed
+- Status: open, partly fixed
 - Test: `KeylessSimulationTest.confirmsLostRowWithPendingUpdatesInTime`, `LinkedRowTest.confirmsNoGapOfCopyThatStopsWithinTwoUpdatesInARow`
 - Cases: none
 
@@ -15,3 +15,5 @@ Each such round adds about half a second, so they take seven or more updates. Co
 with the row absent in every read. An applier that stalls inside the next update stops its watermark.
 
 **Cost.** None. If those updates are the table's only writes, are over 6 s apart and always pending, the three rises still take longer than P2 allows.
+
+[A model-run review](../test-review-verdicts.md) reopened this, for the workload that still misses the 60 s.

@@ -13,7 +13,7 @@ second because the trimmed log does not name the key's versions.
 
 **Proof.** A key has lacked an entry for 30 s, and no agent has its next versions. Then its record changes. History A: a slow worker has applied one of those versions, so the age restarts,
 and a finding within the next 45 s would blame lag. History B: somebody has written wrong content, so P2 demands a finding within 30 s. The agents, the log and the copy's feed are equal in both.
-This pair is not among the seven exceptions, so the checker fails these seeds.
+The fourth exception now states this pair. The checker still fails these seeds.
 
 Seed 50041462 now takes another course, and passes. Seeds 80014004 and 80035112 showed the pair at 6106ceb5, with a table rewrite within a round of the damage.
 

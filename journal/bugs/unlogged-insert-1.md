@@ -2,7 +2,7 @@
 
 - IDs: unlogged-insert-1
 - Severity: B
-- Status: fixed
+- Status: open, partly fixed
 - Test: UnreadKeyTest, UnreadKeysTest
 
 Found by a model-run test of the [lookup before a finding](../source-verification.md). A round names a record by the hash of its key, and the source agent has never read this key, so it cannot look it up.
@@ -20,3 +20,5 @@ session. The source agent looks them up like any other gap's. The delay is the t
 **Cost.** A true finding of this kind waits for the scan and about two more rounds, and at most 15 s for the scan. Its session starts again once. In one run with ten rows and rounds of 200 ms, the finding took 0.75 s.
 
 **Limits,** as for every lookup that is not possible in time: a scan of over 15 s, a shorter `gap_timeout`, and further keys after the first 32 while the view-shard still has a gap. Joined views, keyless tables and copies whose records do not name their shards are not covered.
+
+[A model-run review](../test-review-verdicts.md) reopened this: the false finding remains from the 33rd key on, after a scan of 15 s, and in joined and keyless views.

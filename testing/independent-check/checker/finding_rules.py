@@ -188,8 +188,7 @@ def _may_be_stalled(truth, history, key, start, end):
     # No node knows of a rise that preceded the loss of every disk.
     losses = truth.availability.list_disk_losses([COPY_AGENT, *MONITORS], stall_start, end)
     observation_start = max([stall_start, *(loss.time for loss in losses)])
-    # A repair that only restores an earlier verified position is no rise.
-    is_unchanged = limit <= history.get_verified_position(0, observation_start)
+    is_unchanged = limit <= history.get_verified_position(observation_start, observation_start)
     return is_oldest and is_unchanged and history.source_log.get_entry_above(limit).earliest <= stall_start
 
 
