@@ -155,3 +155,8 @@ the auditor now uses 4% more CPU time at the median, and the source agents 7%.
 The first late gap and the first late closure of each run were in the hot shard with the 300,000 skips. The third run also [overstated one lag](bugs/flood-r10-1.md).
 
 **A question for separate machines.** Is that shard slow only for lack of CPU time, or have the fixes since `76f5ba56`, which named those skips in 3.6 s, slowed it?
+
+**For lack of CPU time.** One run of `3d0958bf` on 15 machines named them in 4.9 s, with no late gap, late closure or wrong verdict. It failed on freshness: 99.79%, mostly from 25,609 failed requests in the first 20 s,
+and the hot shard had no fresh verdict for up to 14.7 s as the load began ([L39](bugs/L39.md)). Skips under `max_applied` took at most 50.1 s, and lone faults 0.86 / 2.99 s at p50 / p99.
+The source agents, copy agents and monitors used 953, 1,075 and 563 CPU seconds, against 844, 1,176 and 523 on other machines. The [proof of a leader](kafka-leader-proof.md) is the first suspect for the rise.
+One view-shard was `LAGGING` from 110 s to the end, which the checker accepted; it was not examined. The check took 14 minutes, against 6, at the end on one thread. The machines' samples were not evaluated.

@@ -450,9 +450,9 @@
 | [L17](L17.md) | A | fixed | `VerifyTypesTest.refusesUnindexedRowOfLargeTable`, `ProjectionSamplerTest.countsExtraRecordUnlessItsDeleteMayBeLate` |
 | [L18](L18.md) | A | open, partly fixed | MysqlContinuityTest.findsUnloggedWritesToQuietTableLongBeforeItsScrub, findsUnloggedWriteToBusyTableLongBeforeItsScrub and statesStartOfLastCompleteRead, SourceScrubPeriodTest, ScrubCoverageTest.statesInTheVerdictWhatIsChecked; MysqlContinuityTest.statesNoHealthyHeadAfterUnloggedWriteToBusyTable (expected to fail) |
 | [L19](L19.md) | A | open, partly fixed | ScrubCoverageTest.findsRowThatAnIndexLacksWithoutGrants, reachesLastRowOfSecondaryIndexWithoutGrants and keepsMissOfIndexAcrossRestartOfAgent, IndexLookupTest, IndexRotationTest, SecondaryIndexTest; expected to fail: ScrubCoverageTest.findsRowThatAnIndexOnUserFunctionLacksWithoutGrants |
-| [L2](L2.md) | A | not a bug | the fault cases `damaged-hot-keys` and `replaced-subscriber`, with their variants; HotKeyTest; the randomized connector contracts |
+| [L2](L2.md) | A | open | the fault cases `damaged-hot-keys` and `replaced-subscriber`, with their variants; HotKeyTest; the randomized connector contracts |
 | [L20](L20.md) | A | open, partly fixed | TermCheckTest.reachesEveryDocumentAcrossScrubsAndRestarts; expected to fail: TermCheckTest.findsTermInExcess |
-| [L21](L21.md) | A | fixed | RetentionLimitTest |
+| [L21](L21.md) | A | open, partly fixed | RetentionLimitTest |
 | [L22](L22.md) | A | fixed | NoteDurabilityTest.keepsEachNoteUnlessEveryDiskThatHeldItIsLost |
 | [L23](L23.md) | A | open, partly fixed | WalEndTest.reportsDamageUntilFlush; expected to fail: WalEndTest.reportsErasedHeaderInRecycledFile |
 | [L24](L24.md) | A | open, partly fixed | StalledMetadataTest.statesNoHeadOfFormerLeader, LeaderProofTest, MetadataProgressTest; no expected failure, since the rest depends on timing |
@@ -461,15 +461,15 @@
 | [L27](L27.md) | B | open; no fix is possible without hiding a true loss | expected to fail: ReplicatedTopicTest.findsHiddenBatchOfTrimmedLogWithoutFollower |
 | [L28](L28.md) | B | fixed | AmbiguousSinkTest, TopicVerdictTest.expectsRemovalOfRowThatFlattenedEventMarksAsDeleted |
 | [L29](L29.md) | B | open, partly fixed | SemanticTextTest, AmbiguousSinkTest; expected to fail: AmbiguousSinkTest.blamesNoSinkIfRenamedTableHasOnlyHadInserts |
-| [L3](L3.md) | B | fixed | StalledMetadataTest.statesNoHeadOfFormerLeader, MetadataProgressTest.takesOffsetAsAppliedOnlyOnceBrokerStatesAnother |
-| [L30](L30.md) | B | fixed | HiddenVersionTest, LaggingCopyTest.callsKeyThatTrailsBehindACutHistoryUndecidable |
+| [L3](L3.md) | B | open, probably fixed | StalledMetadataTest.statesNoHeadOfFormerLeader, MetadataProgressTest.takesOffsetAsAppliedOnlyOnceBrokerStatesAnother |
+| [L30](L30.md) | B | open, partly fixed | HiddenVersionTest, LaggingCopyTest.callsKeyThatTrailsBehindACutHistoryUndecidable |
 | [L31](L31.md) | C | fixed | `FanOutAgeTest` |
 | [L32](L32.md) | C | fixed | GtidWatermarkTest.readsOrderOfTransactionsThatPrecedeItsStart |
 | [L33](L33.md) | C | open; no fix is possible without a false `MISSING` | KafkaPipelineTest.findsFirstSegmentThatWasLostWhileAgentAndBrokerWereDown (expected to fail) |
 | [L34](L34.md) | C | open | UnwitnessedEntryTest.opensAFindingOnlyIfEveryMonitorKnowsOfIt shows the wait; no expected failure, since it would contradict that test |
 | [L35](L35.md) | C | fixed | LaggingCopyTest.understatesNoLagByTheDelayOfAReply |
 | [L36](L36.md) | D | open; the server permits no fix that keeps P5 | ServerSafetyTest.readsSourceWithoutReplicationAttribute (expected to fail) |
-| [L37](L37.md) | D | fixed | StalledMetadataTest.sendsControllerNothingWhileAllReplicasAnswer, CheckBackoffTest |
+| [L37](L37.md) | D | open, partly fixed | StalledMetadataTest.sendsControllerNothingWhileAllReplicasAnswer, CheckBackoffTest |
 | [L38](L38.md) | E | open | none; it depends on the speed of the machine |
 | [L39](L39.md) | E | open | none yet |
 | [L4](L4.md) | B | fixed | DroppedRecordTest |
@@ -572,7 +572,7 @@
 | [indexes-r7-7](field-r7-1.md) | A | fixed | `RegistryFormatTest.decodesProtobufField` |
 | [field-r7-10](field-r7-10.md) | C | open, partly fixed | `TopicVerdictTest.findsEncodedValueThatReplacesVerifiedOne`, `EncodedValueTest` |
 | [field-r7-11](field-r7-11.md) | B | fixed | `SchemaStructureTest`, `AvroFormatTest.decodesEachTypeInUnions`, `RegistryFormatTest.findsTypeAndDefaultInEachStructureOfJsonSchema` |
-| [field-r7-12](field-r7-12.md) | B | fixed | `ColumnComparisonTest.givesValueTheFormOfTheSource` |
+| [field-r7-12](field-r7-12.md) | B | open | `ColumnComparisonTest.givesValueTheFormOfTheSource` |
 | [field-r7-13](field-r7-13.md) | C | fixed | `VerifyTypesTest.provesValuesOfAnotherWidthEqualByTheirHashes`, `VerifyCoverageTest.auditsEveryKeyIfTooManyHashesDifferForEqualValues`, `VerifyTypesTest.provesNumbersOfAnotherScaleEqualByTheirHashes` |
 | [field-r7-14](field-r7-14.md) | C | fixed | `MysqlVerifyTest.verifiesIntactTableWhoseBinlogCannotBeFollowed` |
 | [field-r7-2](field-r7-2.md) | B | fixed | `RegistryFormatTest.suppliesNoDefaultForSinkThatStoresRecordsAsWritten` |
@@ -762,7 +762,8 @@
 | [review7-9](review7-9.md) | D | fixed | `MysqlVerifyTest.waitsForReplicaAfterFailoverWithOnlySelectAndFewLogins` |
 | [rows-r10-1](rows-r10-1.md) | A | fixed | `KeylessSimulationTest.verifiesNoDamagedPositionBelowASnapshot` |
 | [rows-r10-2](rows-r10-2.md) | A | fixed | `KeylessSimulationTest.keepsFindingOfEqualRowsThroughANewSnapshot` |
-| [rows-r9-1](rows-r9-1.md) | C | fixed | `KeylessSimulationTest.confirmsLostRowWithPendingUpdatesInTime`, `LinkedRowTest.confirmsNoGapOfCopyThatStopsWithinTwoUpdatesInARow` |
+| [rows-r10-3](rows-r10-3.md) | A | open | none yet; `KeylessChecker` has an allowance for it, which 18 of 1,000 seeds need |
+| [rows-r9-1](rows-r9-1.md) | C | open, partly fixed | `KeylessSimulationTest.confirmsLostRowWithPendingUpdatesInTime`, `LinkedRowTest.confirmsNoGapOfCopyThatStopsWithinTwoUpdatesInARow` |
 | [scale-r7-1](scale-r7-1.md) | A | fixed | CoincidenceTest; SimulationTest.keepsEveryInvariant (`P1_VERIFIED_POSITION_IS_REACHED`) |
 | [scale-r7-2](scale-r7-2.md) | C | open, partly fixed | `ScrubPassTest`, `DecoderPoolTest`, `ReplicaFollowerTest`, `CopyShardTest`, `IndexCheckpointTest`, `CheckpointTest.scrubsRestoredIndexBesideItsFirstRead`; no expected failure, since it depends on CPU time |
 | [scale-r7-3](scale-r7-3.md) | C | open, partly fixed | FloodPlanningTest, GroupListCodecTest, FailureReportTest, SettledBackupTest, JsonStreamsTest; `skips-at-peak.yaml`, which depends on timing |
@@ -804,7 +805,7 @@
 | [truth-r4-5](truth-r4-5.md) | A | fixed | AgentTest.namesItsSavedFindingsAfterARestartWhileTheServerIsDown, RebuildTest.namesAStoresProblemButWithholdsTheListWhileAnyDiskShowsALostFinding, withholdsOnAMonitorThatRecoveredAfterTheLeaderHadSeenTheLoss, RecoveryTest.withholdsTheListOfAMisconfiguredStoreWhoseAgentHoldsAnUnlistedFinding |
 | [truth-r4-6](truth-r4-6.md) | C | impossible to fix | SimulationTest.failsToTellDamageToALateKeyFromProgress (expected to fail) |
 | [turns-r9-1](turns-r9-1.md) | C | fixed | SlowAgentTest.namesAndClosesAFindingWhileAgentsRunInTurns |
-| [unlogged-insert-1](unlogged-insert-1.md) | B | fixed | UnreadKeyTest, UnreadKeysTest |
+| [unlogged-insert-1](unlogged-insert-1.md) | B | open, partly fixed | UnreadKeyTest, UnreadKeysTest |
 | [unreadable-r9-1](unreadable-r9-1.md) | A | fixed | GapConfirmationTest.keepsTheFindingOfAnUnreadableRecordUntilItsDeleteIsApplied, GapConfirmationTest.callsNoCopyLateWhosePendingDeleteMayHideAnUnreadableRecord |
 | [user-gaps-1](user-gaps-1.md) | A | fixed | TableNamesTest, TableMovesTest, FindingOwnershipTest.dropsItsGroupWithoutARepairWhenTheShardGetsAnotherTable |
 | [user-gaps-2](user-gaps-2.md) | E | fixed | RebuildTest.namesAStoresProblemButWithholdsTheListWhileAnyDiskShowsALostFinding, RecoveryTest.namesAStoresProblemAndListsFindingsAlsoAfterARestartOfEveryNode, RecoveryTest.newClusterNamesTheCauseButStatesNoCountBeforeItsFirstAudit, SampleCommandTest |
