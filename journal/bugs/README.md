@@ -549,6 +549,12 @@
 | [core-r7-6](core-r7-6.md) | D | fixed | `KeyTableOrderTest` |
 | [core-r7-7](core-r7-7.md) | D | fixed | `SlowCopyScanTest` |
 | [core-r7-8](core-r7-8.md) | E | fixed | `DeleteSweeperTest` |
+| [counts-r10-1](counts-r10-1.md) | A | open | the fault cases below |
+| [counts-r10-2](counts-r10-2.md) | A | open | the fault case below |
+| [counts-r10-3](counts-r10-3.md) | C | open | the fault case below |
+| [counts-r10-4](counts-r10-4.md) | A | open | the fault case below |
+| [counts-r10-5](counts-r10-5.md) | A | open | the fault case below |
+| [counts-r10-6](counts-r10-6.md) | D | open | the fault case below |
 | [ddl-r6-1](ddl-r6-1.md) | C | fixed | UnloggedChangeCheckTest.judgesRecordThatMatchedOnAnotherSourceAgentAtThePositionOfTheChange, AuditStreamTest.wakesIdleCallWhenTheHeadPassesAnUnloggedChange |
 | [engines-r3-1](engines-r3-1.md) | D | fixed | MappingTest.routesByTheParentOfAJoinField, MappingTest.routesByAnOptionalMemberThatTheMappingDoesNotList |
 | [explain-r6-1](explain-r6-1.md) | C | fixed | ExplainedGapTest.callsNoRecordLateThatTheVerdictsGapCoversAndANewTableLacks |
@@ -623,6 +629,13 @@
 | [kafka-r4-2](kafka-r4-2.md) | B | fixed | KafkaPipelineTest.blamesNoFollowerAfterRetentionIsRaised |
 | [kafka-r4-3](kafka-r4-3.md) | D | fixed | NamedTopicsTest.readsOffsetsOfGroupForEachTopic |
 | [lag-read-1](lag-read-1.md) | A | fixed | SimulationTest.keepsEveryInvariantForEarlierFailures |
+| [limits-r10-1](limits-r10-1.md) | B | open | the case |
+| [limits-r10-2](limits-r10-2.md) | A | open | the case |
+| [limits-r10-3](limits-r10-3.md) | B | open | the cases |
+| [limits-r10-4](limits-r10-4.md) | A | open | the case |
+| [limits-r10-5](limits-r10-5.md) | C | open | the case |
+| [limits-r10-6](limits-r10-6.md) | C | open | the case |
+| [limits-r10-7](limits-r10-7.md) | C | open | the case |
 | [limits-r7-1](limits-r7-1.md) | A | fixed | SourceShardCodecTest.restoresScopeAfterForgottenDeletesWereOutnumberedByRewrites |
 | [limits-r7-10](limits-r7-10.md) | D | fixed | `RowIndexTest` |
 | [limits-r7-11](limits-r7-11.md) | C | open | its cases, which are expected to fail |
@@ -633,6 +646,16 @@
 | [limits-r7-7](limits-r7-7.md) | E | fixed | `ChangeHistoryTest`, `HistoryTrimmerTest.releasesTheFilesOfDroppedHistory`, `FullDiskTest` |
 | [limits-r7-8](limits-r7-8.md) | C | fixed | `LargeRecordTest` |
 | [limits-r7-9](limits-r7-9.md) | C | fixed | `PendingEntriesTest` |
+| [lookups-r10-1](lookups-r10-1.md) | A | open | the fault case `wait-after-lossy-address-move` |
+| [lookups-r10-10](lookups-r10-10.md) | C | open | the fault case `indexed-json-time` |
+| [lookups-r10-2](lookups-r10-2.md) | C | open | the fault case `indexed-zone-abbreviation` |
+| [lookups-r10-3](lookups-r10-3.md) | A | open | the fault case `repair-indexed-json-time` |
+| [lookups-r10-4](lookups-r10-4.md) | B | open | the fault case `mysql-just-promoted-unlisted-writer` |
+| [lookups-r10-5](lookups-r10-5.md) | A | open | the fault case `wait-after-added-virtual-column` |
+| [lookups-r10-6](lookups-r10-6.md) | C | open | the fault case `waits-with-hung-host` |
+| [lookups-r10-7](lookups-r10-7.md) | D | open | the fault case `repair-filtered-channel` |
+| [lookups-r10-8](lookups-r10-8.md) | B | open | the fault case `mysql-unlogged-write-on-both` |
+| [lookups-r10-9](lookups-r10-9.md) | A | open | the fault case `index-damage-in-medium-table` |
 | [monitor-r3-1](monitor-r3-1.md) | A | fixed | OperatorRequestTest.identifiesARepeatedNoteOnlyByItsIdempotencyKey, WebUiScreensTest.storesEqualNotesAndRepeatsAnUnconfirmedOneOnce, FindingCommandsTest.saysThatAnUnconfirmedNoteMayBeStored |
 | [monitor-r3-2](monitor-r3-2.md) | E | fixed | MembershipTest.addsAMonitorThatIsPausedAfterItsFirstEntries |
 | [monitor-r3-3](monitor-r3-3.md) | E | fixed | OutageTest, WebUiTest.keepsTheDurationOfADeadHostWhenItsAgentDiesAndTheMonitorRestarts |
@@ -798,6 +821,12 @@
 | [tables-r7-5](tables-r7-5.md) | A | fixed | CatalogContinuityTest.statesNoHeadBeforeItHasTheChangedRows |
 | [tables-r7-6](tables-r7-6.md) | A | fixed | CatalogContinuityTest.statesNoHeadBeforeItHasTheChangedRows |
 | [tables-r7-8](tables-r7-8.md) | B | fixed | CatalogContinuityTest.statesNewCollation |
+| [topics-r10-1](topics-r10-1.md) | C | open | none yet |
+| [topics-r10-2](topics-r10-2.md) | C | open | none yet |
+| [topics-r10-3](topics-r10-3.md) | B | open | none yet |
+| [topics-r10-4](topics-r10-4.md) | B | open | none yet |
+| [topics-r10-5](topics-r10-5.md) | C | open | none yet |
+| [topics-r10-6](topics-r10-6.md) | B | open | none yet |
 | [truth-r4-1](truth-r4-1.md) | C | fixed | FindingPlannerTest.passesTheFirstSeenTimeOfAMergedFindingToItsSuccessorsOnly |
 | [truth-r4-2](truth-r4-2.md) | C | fixed | FindingOwnershipTest.keepsALaterGapOfItsKeyThatANewTableHasConfirmed, SimulationTest.keepsEveryInvariantForEarlierFailures |
 | [truth-r4-3](truth-r4-3.md) | E | fixed | MovedKeyNotesTest.passesNotesToFindingThatANewOwnerOpensBeforeItAdoptsTheOldOne |

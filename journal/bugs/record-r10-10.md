@@ -15,6 +15,6 @@ Found by a model-run test of 18d487a9.
 - **Cause:** Read. Such DDL changes no hash and has no entry. `ColumnCheck` excuses a copy whose watermark is below the schema's position, but nothing keeps the verified position below it
 
 **Fix.** While a copy is excused for a column that it lacks, or a standby for another generation expression, its reader states `PendingDdl`, and no position above its watermark is verified.
-The status stays `CAUGHT_UP` while no entry is pending, and damage is still named. MySQL needs no change: a replica that lacks a column is `UNKNOWN`.
+The status stays `CAUGHT_UP` while no entry is pending, and damage is still named. A MySQL replica that lacks a stored column is `UNKNOWN`; for a virtual one, see [lookups-r10-5](lookups-r10-5.md).
 
 **Rejected.** Limiting every copy that is below the schema's position: that position is only an upper bound, which each start of a source agent raises, so a sink with an idle `query` watermark would never pass a wait.
